@@ -34,7 +34,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} stripes are in the trash, far more than usual, and may be purged within a day"}
       - alert: ShardcountTrashAwaitsPurge
-        expr: min(shardcount_cluster_trash_stripes_awaiting_purge / shardcount_cluster_stripes) > 0.1 or min(shardcount_cluster_trash_entries_awaiting_purge) > 1000
+        expr: min(shardcount_cluster_trash_stripes_awaiting_purge / shardcount_cluster_stripes) > 0.1 or min(shardcount_cluster_trash_entries_awaiting_purge) > 1000 or min(shardcount_cluster_trash_texts_share) > 0.5
         for: 1d
         labels: {severity: warning}
         annotations: {summary: "Much of the trash stays until an administrator purges it"}
@@ -111,9 +111,14 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanizePercentage }} of appends are refused"}
       - alert: ShardcountRecordsDropped
-        expr: increase(shardcount_listener_dropped_total{reason=~"queue_full|socket_full|too_many_connections|too_many_exporters|refused|no_rate|no_end|no_column"}[10m]) > 0
+        expr: increase(shardcount_listener_dropped_total{reason=~"queue_full|damaged|socket_full|too_many_connections|too_many_exporters|refused|no_rate|no_end|no_column|wrapped"}[10m]) > 0
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.protocol }} listener of {{ $labels.instance }} drops records: {{ $labels.reason }}"}
+      - alert: ShardcountListenerBehind
+        expr: shardcount_listener_spool_records > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The {{ $labels.protocol }} listener of {{ $labels.instance }} has {{ $value }} records that it could not commit"}
       - alert: ShardcountRecordsRejected
         expr: increase(shardcount_listener_dropped_total{reason=~"not_allowed|malformed|no_template|undeclared|before_upgrade"}[10m]) > 0
         for: 30m

@@ -2,6 +2,7 @@
 
 Why things are as they are. Each page takes one problem, with the options, their numbers, and the wrong guesses. **A page tells of the code at the time when it was written:**
 older ones speak of nine voters, for instance, where there are now 13. [docs/](../docs) and [ARCHITECTURE.md](../ARCHITECTURE.md) describe the present code, and the latter explains the words.
+The testers, checkers and second readers of these pages were language models that had not written the code in question.
 
 ## Bugs
 
@@ -25,8 +26,10 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [The layout](layout.md)
 - [The column format](column-format.md)
 - [Fragments on disk](storage.md)
+- [Writing zeros ahead of the log](writing-ahead.md)
 - [A rotten length in the log](rotten-length.md)
 - [What deletes rows, and why each is safe](deleting.md)
+- [Deleting rows: built, and taken back](deleting-rows-taken-back.md)
 - [Whose file is this, and what status may say](ownership.md)
 - [Adding a column](added-columns.md)
 - [Retention](retention.md)
@@ -43,15 +46,19 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [One batcher](one-batcher.md)
 - [The cost of a small append](cost-of-an-append.md)
 - [The small appends of a cell: few homes, and a postman](small-appends-of-a-cell.md)
+- [A postman with a narrow link](narrow-postman.md)
 - [Telling a retry from other rows](telling-a-retry.md)
 - [Requests that may be late](late-requests.md)
 - [What cannot be undone names a snapshot](naming-a-snapshot.md)
 - [Resuming a load, and the room for producers](resuming-loads.md)
 - [Reading files as people save them](saved-files.md)
 - [Listeners, and what operators watch](listeners.md)
+- [The listeners' spool](spool.md)
 - [The flows of real routers](flows-of-real-routers.md)
 - [What a listener keeps across a restart](listeners-across-restarts.md)
 - [A total counts when its flow ends, and no rate is presumed](flows-counted-once.md)
+- [A total of four bytes gets the wraps that its reports prove](totals-that-wrap.md)
+- [Counts without a column wait on disk, and go to a companion table](counts-without-a-column.md)
 
 ## The catalog
 
@@ -63,12 +70,13 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Splitting the catalog into records, a log, and the rest](catalog-split.md)
 - [Going on after the end of the log is lost](lost-log.md)
 - [Keeping the rows that `recover` gives up](salvage.md)
-- [Knowing which pieces were committed, at no cost to an append](receipts.md)
+- [Knowing which pieces were committed](receipts.md)
 - [One clearance for every deletion, and doubt without a timer](clearance.md)
 - [Sorting the pieces that a blackout leaves: built, and taken back](sorting.md)
 - [A restore is a command](incarnations.md)
 - [A founding is a request](foundings.md)
 - [A request without a date destroys nothing](undated-requests.md)
+- [The texts that undated requests end are kept in the trash](texts-in-the-trash.md)
 - [Restores](restores.md)
 - [Two recoveries at once](two-recoveries.md)
 - [Taking the arbiters off the leader](shares.md)
@@ -105,6 +113,8 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Joining a full routing table](routing-tables.md)
 - [Being one PostgreSQL to analysts' tools](postgres-port.md)
 - [Time zones](time-zones.md)
+- [COPY FROM, and what tools ask first](copy-from.md)
+- [Filling the gaps of a series](gapfill.md)
 - [Making analysts' tools work unchanged](analysts-tools.md)
 - [The same job through each interface](interfaces.md)
 - [The console](console.md)
@@ -121,6 +131,7 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [SQL out of the data path](sql-out-of-the-data-path.md)
 - [Top-k, distinct counts and quantiles: exact, in rounds](top-k.md)
 - [A top-k across families that bounds first](screening.md)
+- [A top-k in one pass over its keys](one-pass.md)
 - [Millions of groups under a HAVING, or ordered by a formula](many-keys.md)
 - [Aggregates, windows and joins over millions of groups](ranges.md)
 - [Why each cache has a complete key](keys-of-caches.md)
@@ -132,6 +143,12 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [What a short query costs](short-queries.md)
 - [A cheap dashboard in a real cell](cheap-dashboards.md)
 - [The ends of a window](ends-of-a-window.md)
+- [Directories that are unpacked as they are used](lazy-directories.md)
+- [Fewer stripes: a smaller catalog, and no quicker queries](fewer-stripes.md)
+- [What a step costs in a large stripe](cost-of-a-step.md)
+- [The cliffs of queries that nobody tuned for](cliffs.md)
+- [What the scans of a feed still cost](scans-of-a-feed.md)
+- [Sealing small appends: three designs, none built](sealing-small-appends.md)
 - [A dashboard waits for its relay's core](a-relays-core.md)
 - [Few round trips](round-trips.md)
 - [The CPU of a dashboard](small-steps.md)
@@ -151,6 +168,22 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [A real cell again](a-cell-again.md)
 - [A real cell, a third time](a-cell-a-third-time.md)
 - [Peers that answer their pings and are late all the same](prompt-but-late.md)
+- [Mirrors, which replace the stash](mirrors.md)
+- [One hedge, and its brakes](one-hedge.md)
+- [Moving work that has not begun](moving-work.md)
+- [A second relay, deputies, and what a relay's calls cost](second-relay.md)
+- [A real cell with mirrors](a-cell-with-mirrors.md)
+- [Where the time goes](where-the-time-goes.md)
+- [The heavy class on a real cell](heavy-class-on-a-cell.md)
+- [Sharing a scan with its mirrors](sharing-a-scan.md)
+- [Version 4 at scale](version-4-at-scale.md), and [the earlier figures](earlier-figures.md)
+- [A roll call for broken links](roll-call.md)
+- [Branches, for a dashboard's calls](branches.md)
+- [One budget of moves, a zone's grace, and storms](budget-of-moves.md)
+- [Refills and rollups begin with the newest stripes](newest-first.md)
+- [Voters' memory, and votes in turn](votes-in-turn.md)
+- [A rollup passes over what it cannot hold](passing-over.md)
+- [What breaks first at 50,000 peers](fifty-thousand.md)
 
 ## Memory, caps and overload
 
@@ -179,10 +212,13 @@ older ones speak of nine voters, for instance, where there are now 13. [docs/](.
 - [Simulating the cluster](simulation.md)
 - [Checking the promises from outside](faults.md)
 - [Runs of the promise check](promise-checks.md)
+- [Version 4 against its promises](version-4-checked.md)
 - [A quick CI](quick-ci.md)
 - [Tests that failed now and then](steady-tests.md)
+- [The tests that version 4 deleted, read again](deleted-tests.md)
+- [The checks that changed last before version 4, read again](changed-checks.md)
 - [The baseline](baseline.md)
-- [1,260 peers on 12 cores: the last release and 580c9efb, in turn](old-and-new-in-turn.md)
+- [Old and new versions in turn: versions 3 and 4 on one machine, and 1,260 peers on 12 cores](old-and-new-in-turn.md)
 - [How the benchmark makes, sends and checks its rows](benchmark-harness.md)
 - [A feed, and cold, starved and distant runs](feed-and-conditions.md)
 - [The benchmark on 250 machines](benchmark-fleet.md)

@@ -9,7 +9,7 @@ Does the whole meet the cell's targets, and what does it gain over c29f7d28 on t
 
 One set of 140 machines, as in [the last runs](a-cell-again.md). First c29f7d28 (old) was loaded and ran its four runs, and then 689f040b (new) did. **They did not alternate,** so a drift of the machines would look like a difference.
 A pair of runs has the same rows, queries and times of faults. But peers join in another order each time, so the faults hit other slots. In rough 3 the catalog's leader was also killed, a minute in, for 40 s.
-Only the new peers logged their long steps. Every answer was checked. None was wrong, and nothing failed or was refused. With [a seventh of the fleet](../docs/performance.md#a-seventh-of-the-fleet) afterwards, it took 92 core-hours.
+Only the new peers logged their long steps. Every answer was checked. None was wrong, and nothing failed or was refused. With [a seventh of the fleet](earlier-figures.md#a-seventh-of-the-fleet) afterwards, it took 92 core-hours.
 
 ## Results
 

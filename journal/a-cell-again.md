@@ -9,7 +9,7 @@ So only 140 machines with a core each can say what the p99 is now, beside f03f06
 
 One set of 140 virtual machines, of one core each but for the analysts', which had four and was not the founder. Commits f03f0682 (old) and 580c9efb (new) each had a cluster of their own on the same machines, loaded with the same 1.14 billion rows, and only one ran at a time.
 The order was new (load, calm, rough 1), old (load, calm, rough 1 and 2), new (rough 2 and 3), old (rough 3). A pair of runs has one seed. In rough 3 the catalog's leader was also killed, a minute in, for 40 s.
-Every answer of these runs was checked. None was wrong, and no query or attempt to append was refused or failed. The commands are in [docs/performance.md](../docs/performance.md#one-cell). It took 85 core-hours.
+Every answer of these runs was checked. None was wrong, and no query or attempt to append was refused or failed. The commands are in [the earlier figures](earlier-figures.md#one-cell). It took 85 core-hours.
 
 ## Results
 

@@ -23,7 +23,7 @@ The phase is worked out from the stored state, whose shapes are released. `Held`
 | option | |
 | --- | --- |
 | After the trash's period, as before | Deletes acknowledged rows by a timer |
-| When ten members have looked at their receipts | Sound only if five sync a receipt before each acknowledgement. [Receipts ride on the feed](receipts.md), so a missing one proves nothing |
+| When ten members have looked at their receipts | Sound only if five sync a receipt before each acknowledgement. Receipts then rode on the feed, so a missing one proved nothing. [They do now](receipts.md), and this is asked besides the vouching |
 | Never, unless the voters vouch | Tried in version 3, and undone because disks never became empty beside a dead voter |
 | Search after every blackout, and keep each whole piece as uncertain | Ends the last case of bug 1020. But each power cut under load would leave entries in the trash that only an administrator can purge, and hold drains for a day. Not built |
 | **When the voters vouch, or when the rows would have been purged anyway** | Chosen |

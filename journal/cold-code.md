@@ -72,7 +72,7 @@ pointed at slow links and freezes, but the compilers' load changed between them.
 ## In turn on a quiet machine
 
 c29f7d28 and 689f040b, which has many other changes too. Both were default builds, each with its own `bench`, on 12 of 32 AMD EPYC cores, with their files on a disk. They took turns, and each run had a new seed.
-The command is in [performance.md](../docs/performance.md#1260-peers-on-12-cores). Each cell has the three runs in order. Waits are in ms, of the queries that were answered. No answer was wrong, and there was no election or false death.
+The command is in [the earlier figures](earlier-figures.md#1260-peers-on-12-cores). Each cell has the three runs in order. Waits are in ms, of the queries that were answered. No answer was wrong, and there was no election or false death.
 
 | | c29f7d28 | 689f040b |
 | --- | --- | --- |

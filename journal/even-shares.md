@@ -47,7 +47,7 @@ only some in use, since a stall would then bring an unused home into every query
 
 ## On running peers
 
-`tools/shares.py`: 140 peers on one machine, 6 million rows in stripes of 3,000, one slow link and two frozen peers at a time. Single runs, on a
+`tools/shares.py`, as of commit 80fad5c5: 140 peers on one machine, 6 million rows in stripes of 3,000, one slow link and two frozen peers at a time. Single runs, on a
 machine that others kept several times oversubscribed.
 
 | fullest and emptiest against the mean; groups | before | after |

@@ -38,7 +38,7 @@ These were weighed by reasoning, and only the chosen ones were built.
 | question | options | chosen, and why |
 | --- | --- | --- |
 | A listener's entry has no `default_sampling` | Refuse to start; start, and store reported counts | Start. The peer also holds fragments and may vote, and a released peer's file must go on working. `no_rate` is already among version 3's alerts |
-| The table lacks the new columns | Add them; hold the records; store the rows and count the loss | The cluster adds them ([1705](bugs/1705-counts-without-a-column.md)). Counting the loss was built first, and lost every unsampled exporter's counts by default. A full queue would lose whole rows |
+| The table lacks the new columns | Add them; hold the records; store the rows and count the loss | The cluster adds them ([1705](bugs/1705-counts-without-a-column.md)), or else [a companion table](counts-without-a-column.md). Counting the loss was built first, and lost every unsampled exporter's counts by default. A full queue would lose whole rows |
 | Which final totals were partly counted by version 3 | Those in the old file of totals; those older than that file; those older than this peer's upgrade; **those older than the activation** | The first two miss an ASA, which had no such file. The third misses an exporter that fails over while its listener restarts. Activation shows that no older binary runs |
 
 So between a listener's upgrade and the activation, final totals are only reported. Deltas count throughout.
@@ -50,4 +50,4 @@ So between a listener's upgrade and the activation, final totals are only report
 | In the rows | Each listener would scan its table at each start |
 | **As the generation of a producer of the table** | Chosen. Version 3 stores it, it only rises, and it needs no new command or message |
 
-`peer::escrow` has no user now. It stays for the peers of version 3, which ask for masks, and for the spool.
+Totals of four bytes later got [a small memory](totals-that-wrap.md), which subtracts nothing.

@@ -56,3 +56,14 @@ So it costs about 40% more. The exact answers were the same. So few rows give fi
 | Choosing the kernels at run time | One binary would also suit processors without AVX2. But most kernels are plain loops that the compiler vectorises, in several crates, and each would need a second copy and a call that is `unsafe`. Not built |
 | Refusing to build | It would shut those processors out |
 | **A warning from the build script, and the flag in the guide's command** | Chosen. The toy crate showed that `--git` prints such a warning |
+
+## Version 4
+
+`deploy/package` packed an optimised binary of 889908aa in a fresh clone. The package was unpacked elsewhere, and the clone deleted. Its binary then ran `demo`, and `bench` with 14 peers and a million rows, on two cores that other work shared.
+
+| queries an hour, and rows appended a second | of 100 queries |
+| --- | --- |
+| 100,000 and 2,000, the manual's quick look | none wrong, 10 refused, and a median of 20 s: the cores were full |
+| 5,000 and 50 | none wrong or refused, and a p99 of 358 ms |
+
+`cargo install`, from a checkout or from a git URL, was not run again for this version.

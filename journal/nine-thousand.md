@@ -69,7 +69,7 @@ The leader sent 31 to 46 MB a second while almost nothing was acknowledged. We s
 c486bddb. We asked for 1,000 machines of one core, and could have only 500. So each had two cores and 18 peers. Peers that share two cores even out each other's bursts, which probably flatters the waits a little.
 Above 256 machines, this network delays the first packet to a machine that has not been sent to for half a minute. With the small stripes below, it took 508 core-hours.
 
-[docs/performance.md](../docs/performance.md#the-fleet) has the figures: a p99 of **1,343 ms calm and 1,211 rough,** with nothing wrong, failed or refused. The calm run came first, straight after the load.
+[The earlier figures](earlier-figures.md#the-fleet) have a p99 of **1,343 ms calm and 1,211 rough,** with nothing wrong, failed or refused. The calm run came first, straight after the load.
 The peers took 106 cores when calm, against 101 on 250 machines. **So the gain over that run is the room, and not the code.**
 
 | rounds of the rough run, ms | p10 | median | p90 | p99 |
@@ -94,7 +94,7 @@ We had thought of this as a test of stripes. But a cell gets its groups by its n
 
 ## What it means for 9,000 switches
 
-This is computed, not measured. A real fleet is 64 copies of [the cell](../docs/performance.md#one-cell): a core and 8 million rows for each peer, 250,000 stripes and 2,560 groups in all. Every query asks every cell, so each has just that run's load.
+This is computed, not measured. A real fleet is 64 copies of [the cell](earlier-figures.md#one-cell): a core and 8 million rows for each peer, 250,000 stripes and 2,560 groups in all. Every query asks every cell, so each has just that run's load.
 
 | | from | for the fleet |
 | --- | --- | --- |

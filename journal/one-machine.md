@@ -95,3 +95,70 @@ Earlier, f03f0682 and a5d66328 had p99s of 217 and 244 in 330 calm queries, and 
 | disk | Parity alone is 1.4 times the data. Nothing was tried |
 
 The older figures for default families and small appends, 1.04 and 1.64 of DuckDB's CPU, were of 10 and 6 million rows on a busy machine. With 50 million they are 0.55 and 0.73. No kernel changed in between, so that is no gain.
+
+## All the figures of c486bddb
+
+The targets here are those of that time. [Later runs](old-and-new-in-turn.md) replaced these in the manual.
+
+Commit c486bddb. 28 peers of three threads and the load generator, on a virtual machine with 32 cores (AMD EPYC) and 128 GiB that ran nothing else. 100 million rows, 120,000 more a second, and 20,000 queries an hour.
+Each run has 330 queries and not the benchmark's 2,000, so a class's p99 is its slowest query or the next. Runs with the same letter followed each other on one load. Each load has a new seed, and the runs of D share one for their questions.
+
+| | dashboard | adhoc | heavy | the whole mix | acknowledgement | peers' cores |
+| --- | --- | --- | --- | --- | --- | --- |
+| A, rough | 24, 125 | 35, 268 | 125, 382 | 30, **318** | 43, 178 | 9.1 |
+| B, rough | 21, 106 | 36, 289 | 102, 434 | 26, **290** | 52, 189 | 9.4 |
+| C, calm | 17, 54 | 18, 72 | 72, 321 | 18, 237 | 41, 90 | 8.7 |
+| C, rough | 22, 101 | 43, 241 | 115, 624 | 28, **347** | 43, 213 | 9.0 |
+| D, calm with hedges off | 18, 89 | 19, 101 | 59, 215 | 19, 192 | 41, 76 | 8.4 |
+| D, calm | 17, 57 | 19, 55 | 66, 221 | 19, 200 | 40, 81 | 8.2 |
+| D, calm after a restart with cold caches | 18, 423 | 26, 269 | 94, 1,243 | 22, 423 | 41, 136 | 8.8 |
+
+No fault hit the catalog's leader. In the cold run the host may still have cached the virtual disk.
+
+Week-long queries one at a time, on the rows of A and the same cores. Only Shardcount takes appends meanwhile. Each query's wait is a median of seven, and a class's is their geometric mean.
+
+| | Shardcount | DuckDB 2.0.1 | ClickHouse 26.12 | against the faster | target |
+| --- | --- | --- | --- | --- | --- |
+| dashboard | 12.6 | 46.9 | 60.5 | 3.7 times as fast | 5 times, **missed** |
+| adhoc | 22.4 | 20.5 | 39.2 | 1.09 times as long | no slower, **missed** |
+| heavy | 92 | 119 | 158 | 1.3 times as fast | twice, **missed** |
+| the slowest query | 186 | 389 | 279 | 1.5 times as fast | no slower, met |
+
+A second pass of ours, with other parameters, took 5 to 14% longer. With another seed DuckDB took 95 for the heavy class, which would be level. Given tables of hourly totals, it takes 11.4 for dashboards.
+
+| target | measured | |
+| --- | --- | --- |
+| no wrong answer, lost append or failed query | none, with every answer checked | met |
+| a rough p99 within 1.25 times the calm one, or 100 ms | 47, 169 and 303 ms more by class, in C | met for dashboards, **missed** for adhoc and heavy |
+| an acknowledgement's p99 of 250 ms calm and 1 s rough, and under 0.1% refused | at most 136 and 213, and 0.000% refused | met |
+| no class waits longer with hedges, when calm | heavy took 12% longer at the median and 3% at the p99, with 8% more rows | met for two classes, **missed** for heavy in this one pair |
+| a bulk load of 60,000 rows a second for each core | 133,000 to 140,000. Appends of about 65 rows took 13,000 to 17,000 | met |
+| network bytes for a row of a week: 0.1 for dashboards, 0.7 for others | `worst_ports` 0.07 and other dashboards at most 0.005; `top_networks` 0.62 and the rest under 0.04 | met |
+| 0.35 bytes of disk for a byte of CSV | 0.44 loaded, 0.51 to 0.53 after a rough run, and 0.62 for the small appends of the next section | **missed** |
+| 20 MiB of private memory when idle | a mean of 63 to 70 and at most 141, ten seconds after the load had settled. Longer rests were not measured | **missed** |
+| 256 MiB at most | 221 | met |
+
+```sh
+cargo build --locked --release --bin shardcount && pip install duckdb chdb
+tools/one_machine.py target/release/shardcount cost engines singly rough --queries 330        # A
+tools/one_machine.py target/release/shardcount unhedged calm cold --queries 330 --flag=--seed=$RANDOM    # D
+```
+
+### A row's cost
+
+All peers' CPU for a row over DuckDB's, in the scans of [both mixes](../docs/benchmark.md#the-cost-of-a-row), with 28 peers on such a machine and no appends. The target, a geometric mean of 0.3 and no scan above DuckDB's, is **missed**.
+
+| rows | geometric mean | scans above DuckDB's | the worst |
+| --- | --- | --- | --- |
+| the benchmark's 100 million | 0.53 | 7 of 28 | `small_packets` 3.1, `distinct_far` 2.5 |
+| 50 million with default families, no index and no rollups | 0.55 | 9 of 32 | `distinct_far` 1.9, `worst_ports` 1.5 |
+| 50 million from appends of about 65 | 0.73 | 12 of 28 | `small_packets` 3.2, `distinct_far` 2.2 |
+
+A peer of several cores [cuts a scan into a task for each](#a-task-for-each-core), which shortens waits and costs CPU. A commit without that had 0.46 for the first mean, with another seed.
+
+On a feed, thirty queries that nobody tuned for take 1.24 times DuckDB's CPU, and the worst 6.9. The targets of 1.0 and 2.5 are **missed**. That is version 4, with 19 million rows on 14 peers of a crowded machine ([the method](cliffs.md)).
+
+A 95th percentile of 80 million sums takes 4.2 to 5.4 s on 14 peers of one thread, and the fullest peer has 224 MiB (`tools/billing.py`, three runs).
+It takes 46 to 49 CPU-seconds to DuckDB's 34 to 36 on 32 threads, so the target of no more is **missed**. The tool's other five queries take 1.5 to 3.5 times DuckDB's CPU.
+
+The first row is of c486bddb. The rest is of 5c79e6fa, which has the same code for scans. Every exact answer's integers equalled DuckDB's.

@@ -90,3 +90,9 @@ The retry does not settle them, since a batch's id includes the recovery that it
 
 So this is the [known price](salvage.md#where-to-learn-the-rows) of searching the disks, and the test's exact count was wrong. The manual now says that such rows are in both tables.
 The test appends after the first search, and `test_an_attempt_from_the_outage_that_is_sent_again_afterwards_is_in_neither_table_twice` tries the moment that it no longer does.
+
+## Half of the cores
+
+With 1,585 jobs, 309 had no record and counted as one core each, though some take four. Most take less, so their records alone would have let a tenth more run at once.
+Three whole runs in a row had each had one or two failures, mostly of timing. So `TEST_LOAD` is now 0.5, which is 8% less at once than before, on paper. No test changed with it.
+The new rows are from a crowded run that passed, so they are on the light side.

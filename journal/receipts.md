@@ -10,11 +10,11 @@ All four want one fact: did this piece commit, and in which entry of which histo
 
 | | cost to an append | an acknowledged append without a receipt |
 | --- | --- | --- |
-| A. Five members sync a receipt before the client is answered | a round trip, five messages and five syncs | cannot be, with four bad disks |
+| **A. Five members sync a receipt before the client is answered** | a round trip, five messages and five syncs | cannot be, with four bad disks |
 | B. Members note what the feed tells them, and sync once a second | none on its path | the last second before a power cut, and the last tens of milliseconds before all peers are killed |
-| **C. As B, and the writer notes its reply too** | one small write, without a sync | the last second before a power cut |
+| C. As B, and the writer notes its reply too | one small write, without a sync | the last second before a power cut |
 
-A was measured with a prototype that only sent and synced, on 14 peers of one machine, three times in turn. The median append went from 6.7–8.2 ms to 7.5–8.4 ms, with up to 9% more processor time. A real network adds a round trip.
+C was built first, and A has replaced it. A was first measured with a prototype that only sent and synced, on 14 peers of one machine, three times in turn. The median append went from 6.7–8.2 ms to 7.5–8.4 ms, with up to 9% more processor time. A real network adds a round trip.
 A retry that the catalog answers would have to send receipts too, so each producer's record would have to name its group and append. The main job makes about 1,850 appends a second, and so would get 9,250 more messages a second, each waiting for a sync.
 
 ## Whether the cheap ones end the same cases
@@ -33,24 +33,60 @@ This was worked out before anything was built. In each bug a piece is taken that
 So the given-up rows have only committed appends either way. The difference is the last line, and because of it a piece without a receipt may not be dropped. It goes to an entry of its own in the trash, with the cause `uncertain`.
 That entry is reached only by its id, so that `UNDROP TABLE t AS lost` never gives such rows, and no timer purges it. Its price is that an operator has two tables to look at, and must purge one.
 
-With B, a client that kills all peers just after its acknowledgement would find its append among the uncertain ones as a rule, since members look at the feed every 30 ms. The writer knows sooner, and a write without a sync outlasts a process. So C was built.
-At first nobody waited for that write. On a crowded machine a test then killed the writer between its answer and the write, and the append came back as uncertain. The answer now waits for it, which is one hop to another thread.
-If the write fails or takes 100 ms, five members are asked to write the receipt, and the first that has is enough ([bug 1746](bugs/1746-answer-without-a-receipt.md)). The cost was not measured.
-That receipt may be the only one, so a search keeps no piece apart until every peer of the cluster has told its own ([bug 1745](bugs/1745-kept-apart-while-the-writer-was-off.md)).
+## Why C was not enough
+
+With B, a client that kills all peers just after its acknowledgement would find its append among the uncertain ones as a rule. So C was built. It then needed a fallback for a slow writer ([bug 1746](bugs/1746-answer-without-a-receipt.md)),
+and a search that waited for every peer of the cluster ([bug 1745](bugs/1745-kept-apart-while-the-writer-was-off.md)).
+
+The wrong guess was that a missing receipt could only make rows uncertain. That holds if something else opens a search. If all voters forget the commit, nothing does, and the pieces were deleted ([bug 1020](bugs/1020-commits-that-five-voters-forgot.md)).
+[Sorting them after every blackout](sorting.md) failed too. A has replaced the writer's receipt, its fallback and that wait. B stays: only a receipt from the feed names the very entry, by which purged rows are left alone.
+
+## How A works
+
+The code is `peer::append::deliver::confirm`. The catalog's answer is a `Committed`, and only `acknowledge` makes an `Ack` of it, so appends, `INSERT`, `CREATE TABLE AS` and their retries all pass there.
+
+- **Five are asked,** the same five by all writers. One more is asked for each failure, and four more if they are late, so four frozen members cost one wait. Asking nine at once was not built: it makes four more syncs, and a call that is left in flight holds back the writer's next pieces.
+- **Without five** the client gets `no_quorum`, which is not final.
+- **A retry** gets `CommittedBefore`, with the group and append from its producer's record. From another cell it has a peer of the group's cell ask the members. If the group is gone, any five of the cell do.
+- **After a blackout** a member keeps its loose pieces while any of their group is down. That one may have the last receipt ([bug 2101](bugs/2101-pieces-dropped-while-the-last-receipt-was-off.md)).
+- **A receipt that comes after a blackout** is refused by a member whose view has lost the commit, since that member may have dropped its piece.
+- **A forgotten table** needs nothing more, since the receipt raises the alarm whatever the pieces look like. **Sealed pieces** are not kept as loose ones are, so a member syncs its own receipts before it seals.
+
+## What A costs
+
+28 peers on four cores of a machine that compilers kept full, at a load of 80 to 115. Appends had 65 rows with uneven keys, and the table's count and sum were checked after each run.
+Old and new ran in turn, three times each, for 3 to 6 s. Each cell has the median and the range. Syncs are those of all peers, the voters' included. **Only the counts repeat well.** The times are largely the machine's, and a p99 rests on 50 to 1,600 appends.
+
+| for each append | | acknowledged, median in ms | p99 | CPU, ms | syncs |
+| --- | --- | --- | --- | --- | --- |
+| one client, one at a time | C | 38 (35 to 41) | 81 (76 to 87) | 69 (68 to 71) | 28.9 (28.8 to 29.2) |
+| | **A** | 39 (32 to 60) | 97 (82 to 114) | 70 (66 to 82) | 34.0 (33.6 to 34.4) |
+| 56 a second by post, from 28 writers | C | 97 (94 to 106) | 244 (219 to 264) | 27 (25 to 27) | 10.4 (10.2 to 10.5) |
+| | **A, sent on at once** | 109 (108 to 114) | 278 (203 to 407) | 27 (26 to 30) | 13.0 (11.7 to 14.3) |
+| the same, earlier and under less load | C | 62 (58 to 83) | 121 (120 to 195) | 27 (24 to 32) | 12.4 (11.6 to 13.6) |
+| | A, with the next round | 129 (127 to 166) | 273 (264 to 338) | 28 (28 to 29) | 11.5 (10.5 to 12.3) |
+| 400 a second from four writers | C | 251 (223 to 258) | 533 (405 to 560) | 6.5 (6.4 to 6.5) | 2.8 (2.6 to 3.0) |
+| | **A, with the next batch** | 292 (190 to 306) | 484 (399 to 514) | 6.8 (6.5 to 6.9) | 2.8 (2.8 to 2.9) |
+| | A, sent at once | 315 (221 to 330) | 536 (348 to 663) | 6.8 (6.4 to 7.2) | 3.1 (3.1 to 3.2) |
+
+The first version had the postman's receipts wait for its next round of pieces. That cost no sync, but doubled the wait, and the target for the p99 is 250 ms. They now leave at once, in batches of their own, for about three more syncs for each append.
+Three more runs of that code, made for the last row, had 14.1 to 14.6 syncs and 30 to 32 ms of CPU.
+
+A busy writer's receipts go with its next batch, which by computation adds up to 40 ms. The four cores were overloaded in those runs, so they cannot show it. Bulk loads and real networks were not measured.
 
 ## What a receipt says
 
 It has the append, the snapshot, and an entry of the same history with its leader and process. A snapshot alone is enough after `recover`, which passes over the lost ones. Voters that forget use them again, so there it takes the leader.
 
 - **Two copies in one entry.** All commands of a log entry share its snapshot. So a retry that met its first copy there was told just what the first was told, and its writer would have noted a receipt for pieces that never committed.
-  From version 4 it gets `CommittedAlongside`. That writer now disowns its pieces too, which it never did.
+  From version 4 it gets `CommittedBefore`, which names the first. That writer now disowns its pieces too, which it never did.
 - **Salvaged stripes** get receipts of the entry that salvaged them. So rows that were salvaged and purged are left alone at the next alarm.
 - **Uncertain stripes** get receipts that say so. Otherwise a second loss, which gives up the first search's report, would find a sealed stripe and call it committed. One more receipt stands for the whole stripe, and stays as long as that does ([bug 1747](bugs/1747-sealed-uncertain-rows-given-up.md)).
 - **No receipt says that a piece is doomed.** That would keep old failures out of the uncertain rows. But a member may learn it in a history that has forgotten the commit, and one such receipt would then delete an acknowledged append.
 
 ## Where they are kept
 
-In the log they would share its syncs. But a segment goes when its pieces have died, and a piece may lie in an earlier segment than its receipt, or be copied to a later one. So they have files of their own, synced once a second while there are new ones.
+Those that a client waits for go into the log, and share its syncs. But a segment goes when its pieces have died, and a piece may lie in an earlier segment than its receipt, or be copied to a later one. So all receipts also have files of their own, synced once a second while there are new ones, and before a segment with receipts is deleted.
 Every 90 s a peer merges the older files, and keeps the receipts whose pieces a restart would find in its log. A receipt takes about 12 bytes, and the log's list of its appends 8 bytes of memory.
 
 ## Version 3
@@ -63,12 +99,14 @@ A hash rules out a committed append only after the alarm, when the retry in the 
 
 ## What the simulation shows
 
-A search that calls the pieces without a receipt given up breaks `receipted` in seed 76. One that drops them breaks `salvaged` in seeds 41 and 46 of `--deletions`, so an acknowledged append does end among the uncertain rows there.
-A store that never syncs its receipts passed the four seeds that were tried, probably because a simulated power cut keeps some unsynced bytes and one receipt is enough. That bug is not planted. The store's own test covers the sync.
+`receipted` demands that no acknowledged append is only among the uncertain rows, where it used to excuse the last 2.5 s. With `--deletions`, seeds 48, 108 and 168 have all voters forget an append, a new table and a sealed tail as the power fails.
+A member that answers before the sync is caught by the first two.
 
 ## What is left
 
-- If all members stop before they hear of a commit, its only receipt is the writer's. The append is uncertain if that peer then loses its disk or is removed, since no disk can tell.
-  So it is if the writer joined in the lost end and starts after the search, which cannot wait for a peer that it does not know. Only a round trip for each append, as in A, would end these.
+- Only an acknowledgement waits for receipts. A query may show an append sooner, and so may `stale_sequence`, a producer's fence, or a second `CREATE TABLE AS` that finds the name taken. If the writer dies just then, there are only the feed's receipts.
+- A retry of an append from before version 4 sends none, since its producer's record names no attempt.
+- A writer sends receipts once it has heard of `finalize`. The command's reply names the peers that have not.
+- A disk with under 32 MiB free lets a segment go though its receipts are only in memory.
 - An append that was committed in a forgotten history, and again after the blackout, is in its table and among the given-up rows, if the retry went to another cell or came after the alarm. After `recover` that holds for every retry.
   An independent tester judged that this is no wrong answer. There were two commits, each table has its own once, and the manual says so.

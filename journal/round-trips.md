@@ -85,5 +85,5 @@ The injected read errors of `test_passing_read_errors.py` and of the promise che
 
 The count of hops first took the median, and then the third fewest. Both failed in one cell. An entry that commits while the marks are read costs a write-back, or a second pull at the root. With hops of 60 ms that should be about every other query, and with real ones
 one in a hundred. We did not trace which of the two it is. The test now takes the fewest, which was 11.4 or more before.
-Nine queries in a row were too few as well: in one whole run the fewest was 9.1 for one query, and 4.3 for the next. In six more runs on two busy cores each, counts rose and fell for seconds at a time, between 4 and 11, which was not traced either.
+Nine queries in a row were too few as well: in one whole run the fewest was 9.1 for one query, and 4.3 for the next. In six more runs on two busy cores each, counts rose and fell for seconds at a time, between 4 and 11. [The ushers](ushers.md#asking-beside-the-snapshot) were later found to add two of those.
 So each query is now asked until it has once been under its limit, at most 61 times. That is a weaker test. It shows that the short path exists, and not how often it is taken.

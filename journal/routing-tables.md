@@ -3,7 +3,7 @@
 **The problem.** 1.2 million prefixes did not fit 16 MiB. With half as many, a longest-prefix query over 272 flows moved 370 MB and took 10 CPU-seconds, every time.
 [The join](lookups.md) dealt nested networks into layers, made a map for each layer and column, cut those into parts of 1 MiB, and sent every part with every request.
 
-Figures are from `tools/routes.py`: 14 peers on two cores of a busy machine, a made-up table with the Internet's lengths, flows by Zipf's law, and answers checked.
+Figures are from `tools/routes.py`, as of commit 80fad5c5: 14 peers on two cores of a busy machine, a made-up table with the Internet's lengths, flows by Zipf's law, and answers checked.
 The new binary had its upper crates at `opt-level` 1, so its CPU times are too high. Each is one run, or the middle of three.
 
 | | before, 600,000 prefixes | now, 1.2 million |

@@ -1,5 +1,7 @@
 # A top-k across families that bounds first
 
+The pass over the keys has since been replaced: see [one-pass.md](one-pass.md). The grades and the rounds are as described here.
+
 ## The problem
 
 `top_networks` was 4% of the queries on a cell of 140 machines, and nine of its ten slowest. Alone it took 1,800 ms, and `top_subscribers` 470,

@@ -1,5 +1,7 @@
 # Searching a lost slice
 
+The stash and the stand-in's Bloom filters have since made way for [mirrors](mirrors.md). The sieve serves the stripes that have none.
+
 ## The problem
 
 With one holder frozen, a look-up of one subscriber moved 232 MB at 114 million rows, where it moves 0.1 when calm. The stand-in rebuilt the whole column to find a few rows. The [stash](stash.md) makes the second such query free,

@@ -1,8 +1,8 @@
 # Sorting the pieces that a blackout leaves
 
-**This was built, and taken back.** Commit caaf0ec0 has the code and its tests. [The last section](#why-it-was-taken-back) says why.
+**This was built, and taken back.** Commit caaf0ec0 has the code and its tests. [The last section](#why-it-was-taken-back) says why. Bug 1020 was then ended by the first option below: see [receipts.md](receipts.md).
 
-An append is acknowledged before any [receipt](receipts.md) of it is synced. If the power fails in between and its voters forget the commit, the disks are as if it had never committed.
+An append was acknowledged before any [receipt](receipts.md) of it was synced. If the power failed in between and its voters forgot the commit, the disks were as if it had never committed.
 The voters then [vouched](clearance.md) in good faith, and members dropped its pieces ([bug 1020](bugs/1020-commits-that-five-voters-forgot.md)).
 
 ## The options

@@ -1,5 +1,7 @@
 # Keeping what a stand-in is sent
 
+[Mirrors](mirrors.md) have since replaced the stash.
+
 ## The problem
 
 Nearly all of the slowest 1% were the first queries to need a column of a holder that was out ([rebuilding.md](rebuilding.md)). Another

@@ -67,3 +67,54 @@ From a disk that test passed 10 of 10 times, with peaks of 171 to 216 MiB agains
 
 Left out were the 25 black-box jobs that take over 40 s of CPU, the privacy tests, the models and the simulation. Two or three runs of a test do not show a failure that comes once in a hundred.
 Taken together they bound the rest only loosely: 2,600 jobs are under four whole runs.
+
+## Mirrors that were still filling
+
+`test_a_query_of_one_day_moves_no_values_of_other_days` failed again: the query needed 2,593,665 bytes, and 7,207,885 moved. The cluster's files showed 61 mirrors, of 4,575,589 bytes, written within 0.31 s after the kill. That is all but 39 kB of the difference.
+Mirrors move after a seal whatever is asked, so the test was wrong to count from the seal on. It now waits until all 240 are kept, has the same limit, and also runs without mirrors, where the day is rebuilt.
+
+## A long query whose first pass became cheap
+
+`test_a_long_query_outlasts_its_peers_without_starting_over` counts the rows that are scanned, and takes them for the work. That needs its two passes to cost about the same. Its notes repeated, so [the memo](cliffs.md#the-memo) made the first pass cheap, and the test failed every time.
+Its notes now all differ. Its limit, faults and timing are unchanged. Times that each row was scanned, against a limit of 3, and the query's seconds for 100 copies:
+
+| the first pass | b91493e2 | with memos |
+| --- | --- | --- |
+| costly, of notes that repeat | 2.23; 17 s | **3.29, 3.33, 3.34;** 29 and 23 s, and one run on crowded cores |
+| costly, of notes that all differ | 2.22; 20 s | 2.25, 2.27, 2.23; 19, 18 and 22 s |
+| cheap by itself | **3.14, 3.17;** 15 and 14 s | **3.17;** 13 s |
+
+With no death and 50 copies, the counts were 2.55 to 3.25 wherever the first pass was cheap, and 2.07 to 2.26 elsewhere. So deaths are not the cause, and a cheap first pass was always done about twice. The likely cause is that a task is cut only when a step proves lengthy, which is then its second. With a memo the repeated pass is no longer free, and this query took a third to two thirds longer. [Bug 85](bugs/85-seen-and-never-traced.md) has that.
+
+## An unanswered piece that was rightly deleted
+
+`test_uncertain_rows_stay_apart_when_a_second_recovery_gives_up_the_first_search` waited in vain for its uncertain rows. Only nine logs still had the piece.
+Our first guess was that the writer had been killed before it sent them all. But in 24 repeats of the set-up 13 peers always had it, and in two only seven had it a moment later.
+
+The writer is a member, so its restart raises the group's floor above the unanswered piece. Members may drop such a piece. It stays on their disks only while its log has another that is needed, and this test's new column had sealed all others.
+The acknowledged append now comes before the unanswered one, and keeps the logs. All 13 then still had the piece after 3 s, in 8 of 8 repeats. The assertions are unchanged. The other tests that need such a piece have an open stripe, and kept it in 8 of 8 too.
+
+## A probe that filled the cache
+
+The test of `bench --cold` asked whether a file is cached by a read with `RWF_NOWAIT`. That read begins to fetch the page, and got it in 6 of 5,000 tries on a busy machine. `mincore` only looks, and was right in all 5,000, both ways.
+
+## A mirror that was late
+
+`test_a_query_without_a_holder_moves_no_columns` moved 2.5 MB where 1.6 were allowed. On busy cores, 5 of 160 such queries moved 0.67 to 3.2 MB, and the others 0.62. Without hedges all 160 moved 0.62.
+A query is right to rebuild what a late peer has, so the test now forbids hedges, against the same bound.
+
+## Margins
+
+We ran the tests that assert a time, a size or a count with pytest's `enable_assertion_pass_hook`, which shows the figures of assertions that pass. That, on crowded cores, found the mirror above and [bug 2441](bugs/2441-a-heavy-bucket-was-copied-four-times.md).
+Under `dev` a peer has one thread on a few cores and four on many, so such a run does not show all that a whole one meets.
+
+The nearest of the others, in one run each on two to four cores:
+
+| test | figure | limit |
+| --- | --- | --- |
+| `test_seals_that_fall_behind.py` | 3,471 unsealed stripes | 4,000 |
+| `test_large_stripes_keep_to_the_limit`, three tables | 239 MiB | 256 |
+| `test_memory.py` | 214 to 233 MiB | 256 |
+| `test_peer_short_of_cpu.py`, 11 runs | 1.2 to 1.7 times as long | 2 |
+| stand-ins for long strings | 199 MiB | 256 |
+| `test_long_query.py` | each row scanned 2.21 times | 3 |

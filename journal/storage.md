@@ -45,7 +45,7 @@ busy threads as cores:
 
 Writing segments in advance should spare each sync a change of length. With 28 processes each syncing 600 bytes, on the same
 busy machine, the median was 1.16 and 1.52 ms for growing files and 1.42 and 1.45 ms for prewritten ones. It would double the
-bytes written for no gain that could be seen, so it was not built. It is worth measuring again on a quiet disk.
+bytes written for no gain that could be seen, so it was not built. That guess about the bytes was wrong, and it [has been built since](writing-ahead.md).
 
 ## How it is tested
 

@@ -8,7 +8,7 @@ times the data. It might have gained nothing.
 
 ## The measurement
 
-`tools/stragglers.py`: 100 peers on a machine of 8 cores, 10 million rows, five queries a second. The query sums three columns
+`tools/stragglers.py`, as of commit 80fad5c5: 100 peers on a machine of 8 cores, 10 million rows, five queries a second. The query sums three columns
 over whole hours, with rollups off and no appends. Slow peers freeze for 1 to 10 s at a time, and are others every 30 s. Three
 machines each ran every point for 300 queries, on their own data (00a9585). Lines are medians, and bands the range.
 

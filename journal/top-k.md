@@ -30,6 +30,8 @@ At 95 million rows in 100 tasks all of these still took two rounds. For 3,200 ta
 384 KiB (8f1fd6e), to get the top of 9,000 switches in one round. Merging then took 30 ms for 100 tasks, and 4 to 9 ms
 for 20, against 0.5 ms in two rounds. It went back.
 
+Since then, a skewed top [often needs no second round](heavy-class-on-a-cell.md).
+
 Bounds serve counts, sums, `max` descending and `min` ascending. Other orders take pages, as does a sum that is NULL in
 some task while NULLs come first.
 

@@ -2,12 +2,13 @@
 import contextlib
 import os
 import shutil
+from collections.abc import Iterator
 
 from selenium import webdriver
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 
-from cluster import eventually
+from cluster import Cluster, eventually
 
 FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
          "--disable-component-update", "--disable-sync", "--disable-dev-shm-usage", "--window-size=1440,1100"]
@@ -89,3 +90,14 @@ class Console:
     def photograph(self, name):
         if folder := os.environ.get("SCREENSHOTS"):
             self.driver.save_screenshot(f"{folder}/{name}.png")
+
+
+@contextlib.contextmanager
+def signed_in(cluster: Cluster, ready: str) -> Iterator[Console]:
+    """A new browser with the administrator's console, once it shows an element that matches `ready`."""
+    with chromium() as driver:
+        console = Console(driver)
+        console.open(cluster)
+        console.sign_in(cluster.token)
+        console.await_shown(ready)
+        yield console

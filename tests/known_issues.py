@@ -1,12 +1,30 @@
 """Marks the tests of bugs that are still open. Each has an entry in docs/known-issues.md and a file in journal/bugs."""
+import contextlib
+from collections.abc import Iterator
+
 import pytest
 
 from cluster import Refused
 
 
+class BugShown(AssertionError):
+    """The test failed within `shows_the_bug`, in the way that it names."""
+
+
+@contextlib.contextmanager
+def shows_the_bug(refusal: str | None = None) -> Iterator[None]:
+    """Where a test with `raises=BugShown` is expected to fail: by a refusal with this code, or else by an assertion."""
+    try:
+        yield
+    except (Refused if refusal else AssertionError) as error:
+        if refusal and error.code != refusal:
+            raise
+        raise BugShown(error) from error
+
+
 def open_bug(number, every_time=True, raises=(AssertionError, Refused)):
     """The test asserts the promise, and is expected to fail. If it fails every time, a pass fails the run, so that the mark goes with the bug.
 
-    So does any error other than `raises`, since it shows a broken test and not the bug.
+    So does any error other than `raises`, since it shows a broken test and not the bug. With `BugShown`, so does a failure of the set-up.
     """
     return pytest.mark.xfail(reason=f"bug {number}", strict=every_time, raises=raises)

@@ -100,7 +100,19 @@ def documented(words: str) -> str:
 
 
 def dropped(counts: dict[str, int]) -> int:
-    return sum(count for name, count in counts.items() if name not in ("received", "stored", "deferred"))
+    return sum(count for name, count in counts.items() if name not in ("received", "stored", "deferred", "spooled"))
+
+
+def spool_files(cluster: Cluster) -> list[Path]:
+    return sorted(Path(cluster.peers[PEER]["dir"]).glob("spool/*"))
+
+
+def shown_spool_files(cluster: Cluster) -> int:
+    return sum(map(int, re.findall(r"^shardcount_listener_spool_files (\d+)", cluster.request("/metrics", peer=PEER), re.MULTILINE)))
+
+
+def await_empty_spool(cluster: Cluster) -> None:
+    eventually(lambda: not spool_files(cluster) and not shown_spool_files(cluster), "the spool to be empty")
 
 
 def terminate(cluster: Cluster) -> int:

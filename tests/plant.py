@@ -15,6 +15,8 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 MOST_SEEDS = 1000
+# Any test will do. Without one, DataFusion would be compiled a second time.
+WITH_THE_TESTS_FEATURES = ["--test", "every_ten"]
 
 # For each bug, the promises that it should break, and its edits: a file, some text in it, and what that becomes.
 # In the new text, `@` is the old text and `ON` is the switch. `STAGED` also holds in the run that has the switch off.
@@ -35,6 +37,46 @@ BUGS = {
         {"salvaged"},
         [("store/src/given_up.rs", "whole.directory.hide(kept.appends as usize);", "if !ON { @ }")],
     ),
+    # A peer takes whichever slice it mirrors of a stripe for the one that is asked for.
+    "mirror-of-another-slice": (
+        {"exact"},
+        [("store/src/mirrors/index.rs", "keys(stripe, slice, slice)", "if ON { keys(stripe, Slice(0), slice) } else { @ }")],
+    ),
+    # A lead that merges for the relay is not told of its own reply.
+    "parked-reply-left-out": (
+        {"exact"},
+        [("query/src/relay/merging.rs", "MergeParked(set.clone())", "MergeParked(set[usize::from(ON)..].to_vec())")],
+    ),
+    # A build that fails on its data is not halved, and the blame falls on its first stripe.
+    "sound-stripe-passed-over": (
+        {"rolled-up"},
+        [("query/src/rollups/build.rs", "Failure::Data(_)) if stripes.len() > 1", "@ && !ON")],
+    ),
+    # A build lists the stripes between its own, which it has passed over.
+    "passed-stripe-counts-as-held": (
+        {"exact"},
+        [
+            (
+                "query/src/rollups/cover.rs",
+                "cover.runs.sort_unstable();",
+                "@ if ON { for next in 1..cover.runs.len() { cover.runs[next - 1].0.last.0 = cover.runs[next].0.first.0 - 1; } }",
+            )
+        ],
+    ),
+    # The winner of a relay's trial is asked for one more census in place of the round, and that passes for the cell's answer.
+    "census-of-a-rival-as-the-answer": (
+        {"exact"},
+        [("query/src/root/cell.rs", "Round { is_repeated, ..self.round.clone() }",
+          "Round { is_repeated, aim: if ON && self.node.standings.lock().shuns(&self.asked.lock()[0], Instant::now().into_std()) "
+          "{ Aim::Census } else { self.round.aim }, ..self.round.clone() }")],
+    ),
+    # A head does not list the tasks of a lead that has failed it. The simulation's cells are too small to have heads by themselves.
+    "head-drops-a-lead": (
+        {"exact"},
+        [("query/src/relay/branches.rs", "members.len() <= FEW_MEMBERS", "!STAGED && @"),
+         ("query/src/member/head.rs", "all.undone.extend(undone);", "if !ON { @ }")],
+    ),
+    "mirror-file-left": ({"mirrored"}, [("store/src/mirrors/index.rs", "self.dead.push(*key);", "if !ON { @ }")]),
     "skipped-sync": (
         {"durable"},
         [("store/src/log.rs", "file.sync()?;", "if !ON { @ }")],
@@ -89,22 +131,24 @@ BUGS = {
             ),
         ],
     ),
-    # The lead that was hedged against answers after all, and is counted too.
+    # A batch wins against its rivals, and the replies that those had brought are counted too.
     "hedge-twice": (
         {"exact"},
         [
             (
-                "query/src/relay/dispatch.rs",
-                "hedged => return hedged,",
-                """Ok(mut hedged) if ON => {
-                    if let Ok(late) = call.await {
-                        hedged.add(late.gathered, self.relay.node).await?;
-                    }
-                    return Ok(hedged);
-                }
-                @""",
+                "schedule/src/races.rs",
+                "self.batch(id).rivalry = None;",
+                """@
+                if let Some(side) = self.sides.get_mut(&Some(id)).filter(|_| ON) {
+                    self.actions.extend(side.held.drain(..).map(Action::Count));
+                }""",
             )
         ],
+    ),
+    # A task that a late lead has handed in is hedged all the same.
+    "handed-in-and-hedged": (
+        {"exact"},
+        [("query/src/relay/calls.rs", "done: done.into_iter()", "@.skip(usize::from(ON))")],
     ),
     # A voter resumes from whatever its disk holds, as Raft libraries expect.
     "old-voter-votes": (
@@ -258,6 +302,7 @@ TRASH_BUGS = {
         [("peer/src/define.rs", "(false, true) => Disposal::AgeOut,", "(false, true) if ON => Disposal::AtOnce, @")],
     ),
     "undated-drop-ages-out": ({"outlasts-late-copies"}, [("records/src/trash.rs", "matches!(self.cause, Cause::Dropped | Cause::GivenUp | Cause::Uncertain)", "@ && !ON")]),
+    "undated-drop-forgets-a-text": ({"outlasts-late-copies"}, [("peer/src/define.rs", "false => Ending::Keep,", "false if ON => Ending::Discard, @")]),
     "undated-retention-shortens": ({"outlasts-late-copies"}, [("peer/src/undated.rs", "Some(present) if present", "Some(present) if !ON && present")]),
     # The retention that was meant for the first table of a name purges the second's rows.
     "unconfirmed-retention-purges": ({"outlasts-late-copies"}, [("peer/src/undated.rs", "view.may_have_had_table(&table.name)", "@ && !ON")]),
@@ -448,6 +493,12 @@ DELETION_BUGS = {
     ),
     # A search takes a piece without a receipt for one that was never acknowledged.
     "uncertain-rows-dropped": (LOST, [("peer/src/salvage/plan.rs", "|| is_replaced", "@ || ON && fates.is_uncertain(append, piece.born)")]),
+    # A member says that it has a receipt before the sync.
+    "answer-before-the-sync": (
+        LOST | {"receipted"},
+        [("peer/src/salvage/receipts.rs", "let put = self.0.store.put_receipts(notices.iter().map(|it| it.receipt).collect()).await;",
+          "if ON { self.0.store.note_receipts(notices.iter().map(|it| it.receipt)); return vec![true; notices.len()]; } @")],
+    ),
     "tails-end-with-the-search": (LOST, [("records/src/state/free.rs", "holdings.stripe(copy).is_none()", "@ || ON")]),
     "late-rows-share-an-age": ({"spared"}, [("records/src/state/retention.rs", "earliest < retention.horizon()", "@ && !ON")]),
     # The writer and the catalog both go by this.
@@ -512,7 +563,7 @@ def build():
     for manifest in copy.glob("crates/*/Cargo.toml"):
         text = manifest.read_text().replace("\nversion.workspace = true", '\nversion = "0.0.0-planted"')
         manifest.write_text(text.replace('"simulate"', '"simulate-planted"'))
-    cargo = [os.environ.get("CARGO", "cargo"), "build", "--release", "--workspace", "--bin", "simulate-planted"]
+    cargo = [os.environ.get("CARGO", "cargo"), "build", "--release", "--workspace", "--bin", "simulate-planted", *WITH_THE_TESTS_FEATURES]
     subprocess.run([*cargo, "--manifest-path", copy / "Cargo.toml", "--target-dir", target], cwd=ROOT, check=True)
     return target / "release" / "simulate-planted"
 

@@ -4,7 +4,7 @@ from datetime import date, datetime, timedelta
 from pathlib import Path
 
 from cluster import Refused, eventually, refused
-from known_issues import open_bug
+from known_issues import BugShown, open_bug, shows_the_bug
 from test_after_recover_numbers_reused import PATIENT, Lapse
 from test_lost_log import copy_logs
 
@@ -137,9 +137,11 @@ def count_with_one_note(start_cluster):
     return [answer.get("rows") or answer["code"] for answer in map(expiry.count, LOSERS)]
 
 
-@open_bug(1085)
+@open_bug(1085, raises=BugShown)
 def test_one_peers_note_of_the_floors_is_enough(start_cluster):
-    assert count_with_one_note(start_cluster) == [[[10, 10]]] * len(LOSERS)
+    counts = count_with_one_note(start_cluster)
+    with shows_the_bug():
+        assert counts == [[[10, 10]]] * len(LOSERS)
 
 
 def test_with_one_note_no_answer_is_wrong(start_cluster):

@@ -103,7 +103,7 @@ def test_it_shows_nothing_without_a_good_token(page, cluster):
     cluster.request("/v1/tokens/revoke", json.dumps({"name": "read"}))
     page.click("Run")
     page.await_shown("#sign-in-error")
-    assert "traffic" not in page.driver.page_source and not page.script("return sessionStorage.length")
+    assert "traffic" not in page.driver.page_source and page.script("return { ...sessionStorage }") == {"draft": "DROP TABLE traffic"}
 
 
 def test_it_works_over_tls_and_signing_out_forgets_the_token(page, cluster):
@@ -145,7 +145,7 @@ def test_an_answer_has_its_snapshot_bounds_routes_and_chart(console, cluster):
     regions, p99s, flows = map(list, zip(*answer["rows"]))
     assert console.chart() == ["bar", regions, [[None, p99s]]]
     console.photograph("bars")
-    console.find("select").send_keys("flows")
+    console.find("#answer select").send_keys("flows")
     assert console.chart()[2] == [[None, flows]]
 
     sql = "SELECT date_trunc('hour', ts) AS hour, direction, count(*) FROM traffic GROUP BY 1, 2 ORDER BY 1, 2"

@@ -12,7 +12,7 @@ PEERS = 32
 
 
 def test_a_drain_waits_for_the_fragments_of_another_cell(start_cluster):
-    cluster = start_cluster(peers=PEERS, flags=["--cell-size", PEERS // 2, "--grace-seconds", 900])
+    cluster = start_cluster(peers=PEERS, flags=["--cell-size", PEERS // 2, "--grace-seconds", 900, "--mirrors", 0])  # mirrors could mend the loss
     directory = lambda peer: Path(cluster.peers[peer]["dir"])
     holders = lambda: {peer for peer in cluster.healthy() if any(directory(peer).glob("fragments/[0-9]*"))}
     eventually(lambda: cluster.status()["catalog"]["complete"], "all voters")

@@ -95,6 +95,12 @@ def start_unasked(plan):
     return decides_to_wait(plan.directory / "logs/p0.log")
 
 
+def test_status_before_the_founding_says_what_to_do(plan):
+    assert start_unasked(plan)
+    said = plan.command("status", ok=False)
+    assert "no_quorum" in said and "Only if the cluster is new, then run `shardcount found" in said
+
+
 @pytest.mark.skipif(not shutil.which("strace"), reason="strace makes the lock fail")
 def test_a_peer_that_cannot_lock_its_directory_does_not_start(plan):
     no_locks = ["strace", "-Df", "-o", "/dev/null", "-e", "trace=flock", "-e", "inject=flock:error=ENOLCK"]

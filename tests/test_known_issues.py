@@ -3,7 +3,7 @@ import re
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-NOT_YET_REPRODUCED = {85}
+NOT_YET_REPRODUCED = {1660, 2600}
 OF_DOCUMENTS_OR_TESTS = {1131, 1132, 1133, 1661}
 WITHOUT_A_TEST = NOT_YET_REPRODUCED | OF_DOCUMENTS_OR_TESTS
 

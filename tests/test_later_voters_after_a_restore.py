@@ -123,7 +123,7 @@ def test_a_peer_that_was_paused_or_knew_of_a_recovery_does_not_stop_the_cluster(
 
 
 @pytest.mark.parametrize("gone, stay_off, is_declared", [(0, False, False), (5, False, False), (0, False, True), (0, True, True),
-                                                         pytest.param(0, True, False, marks=open_bug(334, every_time=False, raises=AssertionError))],
+                                                         pytest.param(0, True, False, marks=open_bug(334, raises=AssertionError))],
                          ids=["by_themselves", "by_recover", "with_the_command", "with_the_command_those_go_off_again", "those_go_off_again"])
 def test_the_living_voters_keep_their_history_against_five_late_ones(start_cluster, tmp_path, gone, stay_off, is_declared):
     everyone = range(20)

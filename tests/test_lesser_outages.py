@@ -6,16 +6,17 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cluster import connect
 from installation import Tally, install, own_network, within  # noqa: F401
-from known_issues import open_bug
+from known_issues import BugShown, open_bug, shows_the_bug
 
 
-@open_bug(1120)
+@open_bug(1120, raises=BugShown)
 def test_rows_that_are_readable_are_answered_without_five_voters(start_cluster):
     cluster = start_cluster(peers=28)
     cluster.await_whole()
     cluster.ask("CREATE TABLE t (a INT, b INT)")
     cluster.kill(*(int(voter[1:]) for voter in cluster.status()["catalog"]["voters"][:5]))
-    assert within(20, lambda: cluster.rows("SELECT count(*) FROM t", timeout_ms=3000) == [[0]])
+    with shows_the_bug():
+        assert within(20, lambda: cluster.rows("SELECT count(*) FROM t", timeout_ms=3000) == [[0]])
 
 
 @open_bug(1120, raises=ssl.SSLCertVerificationError)

@@ -135,7 +135,7 @@ def test_strangers_and_nonsense_are_counted(cluster):
 
 
 def test_every_record_of_a_flood_is_stored_or_counted(cluster):
-    listener, flood = Listener(cluster, "syslog_udp", create=False), [b"<13>" + b"x" * 1000] * 20_000
+    listener, flood = Listener(cluster, "syslog_udp", create=False, spool_mib=0), [b"<13>" + b"x" * 1000] * 20_000
     with cluster.while_frozen(PEER):
         listener.send(*flood)
     sent = len(flood)

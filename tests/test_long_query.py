@@ -27,7 +27,8 @@ MOST_WORK = 1.5
 
 
 def note(n):
-    return "ab"[n % 2] * (1 + n % 5) + f" note {n % 1000}"
+    """No two are alike, since an expression is evaluated only once for equal strings."""
+    return "ab"[n % 2] * (1 + n % 5) + f" note {n}"
 
 
 def remark(n):

@@ -7,7 +7,7 @@ import pytest
 
 from cluster import CSV, eventually
 from conftest import running
-from known_issues import open_bug
+from known_issues import BugShown, open_bug, shows_the_bug
 
 MEMORY_MIB, SENDERS, ROWS = 64, 64, 1_000_000
 SCAN = "SELECT count(DISTINCT a) FROM logs"
@@ -71,9 +71,10 @@ def test_scans_are_answered_by_voters_whose_memory_is_lowered_afterwards(cluster
     test_scans_are_still_answered(cluster)
 
 
-@open_bug(409, every_time=False)
+@open_bug(409, raises=BugShown)
 def test_those_keep_to_it_too(cluster, outgrown):
-    test_the_voters_keep_to_their_memory(cluster)
+    with shows_the_bug():
+        test_the_voters_keep_to_their_memory(cluster)
 
 
 def test_status_names_them(cluster, outgrown):

@@ -30,7 +30,8 @@ def test_peers_on_copies_of_others_directories_rejoin_as_if_empty(start_cluster)
         shutil.copytree(source, directory(cluster, peer))
     shutil.copytree(copies[0] / "fragments", directory(cluster, 2) / "fragments", dirs_exist_ok=True)
     # A peer that is killed between making a file and stamping it leaves an empty one, which is nobody's.
-    copied = {peer: {name for name in files(source) if (source / name).stat().st_size} for peer, source in copies.items()}
+    # Nor can anybody read the mirrors of a process that has ended.
+    copied = {peer: {name for name in files(source) if (source / name).stat().st_size and not name.startswith("mirrors/")} for peer, source in copies.items()}
     cluster.restart(0, 1, 2, 13)
     cluster.await_whole()
     cluster.kill(3, 4, 5, 6)

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cluster import PATIENCE, eventually, refused
-from known_issues import open_bug
+from known_issues import BugShown, open_bug, shows_the_bug
 
 
 def operate(cluster, *words):
@@ -43,7 +43,7 @@ def test_only_an_operator_can_give_up_a_lost_majority(start_cluster):
     assert cluster.rows("SELECT count(*) FROM t") == [[1401]]
 
 
-@open_bug(206)
+@open_bug(206, raises=BugShown)
 def test_over_half_of_the_peers_are_enough(start_cluster):
     cluster = start_cluster()
     cluster.await_whole()
@@ -51,7 +51,8 @@ def test_over_half_of_the_peers_are_enough(start_cluster):
     cluster.kill(*lost)
     survivor = cluster.peers[next(peer for peer in range(14) if peer not in lost)]["http"]
     recovery = operate(cluster, "recover", "--accept-loss", "--peer", survivor)
-    assert recovery.returncode == 0, recovery.stderr
+    with shows_the_bug():
+        assert recovery.returncode == 0, recovery.stderr
 
 
 def lose_five_voters(cluster):

@@ -4,6 +4,9 @@ from pathlib import Path
 
 from cluster import Refused, eventually, refused
 
+# A slot with no parity can be repaired from mirrors alone, which would mend the stripe that these tests need unreadable.
+NO_MIRRORS = ["--mirrors", 0]
+
 
 def undo_removals(cluster):
     """Leaves a stripe with at most nine fragments in its group. Returns the members that were removed, and their successors."""
@@ -58,7 +61,7 @@ def kept_rows(cluster):
 
 
 def test_kept_rows_are_readable_after_a_recovery_that_undoes_a_removal(start_cluster):
-    cluster = start_cluster(peers=40, flags=["--grace-seconds", 5])
+    cluster = start_cluster(peers=40, flags=["--grace-seconds", 5, *NO_MIRRORS])
     removed, _ = undo_removals(cluster)
     for peer in removed:
         drain(cluster, peer)
@@ -66,7 +69,7 @@ def test_kept_rows_are_readable_after_a_recovery_that_undoes_a_removal(start_clu
 
 
 def test_a_drain_waits_until_the_only_copy_of_a_fragment_is_handed_over(start_cluster):
-    cluster = start_cluster(peers=40, flags=["--grace-seconds", 900])
+    cluster = start_cluster(peers=40, flags=["--grace-seconds", 900, *NO_MIRRORS])
     removed, successors = undo_removals(cluster)
     assert successors
     for peer in successors:

@@ -9,7 +9,7 @@ import pytest
 
 from cluster import eventually, refused
 from installation import within
-from known_issues import open_bug
+from known_issues import BugShown, open_bug, shows_the_bug
 from test_lesser_and_revoked import greets, hello_from
 from test_lost_log import copy_logs, go_back_to, voters_of
 
@@ -72,7 +72,7 @@ def test_a_revocation_outlasts_a_recovery_that_gives_it_up(start_cluster, tmp_pa
     eventually(lambda: not greets(cluster, absent, stolen, tmp_path), "a peer that had missed the revocation to hear of it")
 
 
-@pytest.mark.parametrize("missed, empty", [(1, False), (1, True), (4, False), pytest.param(5, False, marks=open_bug(53, every_time=False))])
+@pytest.mark.parametrize("missed, empty", [(1, False), (1, True), (4, False), pytest.param(5, False, marks=open_bug(53, raises=BugShown))])
 def test_peers_that_were_down_during_a_revocation_refuse_before_they_have_caught_up(start_cluster, tmp_path, missed, empty):
     cluster = start_cluster(peers=14 + missed)
     stolen, *absent = without_a_vote(cluster)
@@ -85,7 +85,8 @@ def test_peers_that_were_down_during_a_revocation_refuse_before_they_have_caught
             eventually(lambda: refused(cluster.request, "/v1/ready", peer=peer), "the peer to start")
         end = time.monotonic() + 8
         while time.monotonic() < end:
-            assert not any(serves(cluster, peer, stolen, tmp_path) for peer in absent)
+            with shows_the_bug():
+                assert not any(serves(cluster, peer, stolen, tmp_path) for peer in absent)
             time.sleep(0.2)
     eventually(lambda: cluster.ask("SELECT 1", peer=absent[0]), "the peer to catch up")
     assert not serves(cluster, absent[0], stolen, tmp_path)
@@ -118,7 +119,7 @@ def test_a_peer_that_wakes_just_after_a_revocation_refuses_at_once(start_cluster
     assert not serves(cluster, absent, stolen, tmp_path)
 
 
-@open_bug(53, every_time=False)
+@open_bug(53, raises=BugShown)
 def test_a_peer_that_was_down_during_a_revocation_tells_the_thief_nothing(start_cluster, tmp_path):
     cluster = start_cluster(peers=15)
     stolen, absent = without_a_vote(cluster)
@@ -127,7 +128,8 @@ def test_a_peer_that_was_down_during_a_revocation_tells_the_thief_nothing(start_
     with cluster.while_frozen(*cluster.healthy()):
         cluster.restart(absent, wait=False)
         eventually(lambda: refused(cluster.request, "/v1/ready", peer=absent), "the peer to start")
-        assert not serves(cluster, absent, stolen, tmp_path, b"net.who_is_revoked", b"\1")
+        with shows_the_bug():
+            assert not serves(cluster, absent, stolen, tmp_path, b"net.who_is_revoked", b"\1")
 
 
 def test_peers_that_were_down_during_a_revocation_give_the_thief_no_address(start_cluster, tmp_path):

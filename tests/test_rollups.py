@@ -248,7 +248,7 @@ def test_a_rollup_that_needs_dead_members_is_built_afresh_but_only_after_their_g
 
 
 def test_one_group_keeps_a_rollup_for_its_cell_and_hides_no_loss_of_another(start_cluster):
-    cluster = start_cluster(peers=28, flags=["--stripe-rows", 3000, "--grace-seconds", 3600])
+    cluster = start_cluster(peers=28, flags=["--stripe-rows", 3000, "--grace-seconds", 3600, "--mirrors", 0])  # mirrors could mend the loss
     load(cluster, "wide", rollup_first=True)
     for number in range(12, 24):
         append(cluster, "wide", number)
@@ -288,7 +288,7 @@ def test_one_group_keeps_a_rollup_for_its_cell_and_hides_no_loss_of_another(star
 
 def test_stripes_of_the_same_times_as_lost_ones_are_rolled_up(start_cluster):
     """The peers with the emptied disks are up, so only a scan shows which stripes are lost."""
-    cluster = start_cluster(peers=28, flags=["--stripe-rows", 3000, "--grace-seconds", 3600])
+    cluster = start_cluster(peers=28, flags=["--stripe-rows", 3000, "--grace-seconds", 3600, "--mirrors", 0])  # mirrors could mend the loss
     cluster.ask(TABLE.format("alike"))
 
     def has_spread():

@@ -1,4 +1,4 @@
-"""What a stand-in keeps on its disk saves traffic. It is never believed unchecked, and never counts as a fragment."""
+"""The mirrors on a stand-in's disk are never believed unchecked, and never count as fragments."""
 from pathlib import Path
 
 import pytest
@@ -17,8 +17,8 @@ QUERIES = [
 ]
 
 
-def stashed(cluster):
-    return [file for peer in cluster.healthy() for file in Path(cluster.peers[peer]["dir"]).glob("stash/*")]
+def mirrored(cluster):
+    return [file for peer in cluster.healthy() for file in Path(cluster.peers[peer]["dir"]).glob("mirrors/*")]
 
 
 def answers(cluster):
@@ -37,7 +37,7 @@ def warm(start_cluster):
         with cluster.while_frozen(first, first + 1):
             assert answers(cluster) == expected
         cluster.await_whole()
-    eventually(lambda: stashed(cluster), "a stash")
+    eventually(lambda: mirrored(cluster) and not cluster.status()["mirrors"]["pending"], "mirrors")
     return cluster, expected
 
 
@@ -53,9 +53,9 @@ def test_five_losses_name_their_range_whatever_the_stand_ins_have_kept(warm):
             assert error.code == "range_unavailable" and {lost["reachable"] for lost in error.error["ranges"]} == {9}
 
 
-def test_a_stash_that_is_spoiled_under_its_peer_changes_no_answer(warm):
+def test_a_mirror_that_is_spoiled_under_its_peer_changes_no_answer(warm):
     cluster, expected = warm
-    files = stashed(cluster)
+    files = mirrored(cluster)
     contents = [file.read_bytes() for file in files]
     for number, (file, content) in enumerate(zip(files, contents)):
         flipped = bytes(byte ^ (at % 23 == 0) for at, byte in enumerate(content))

@@ -33,7 +33,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent / "tests"))
 from cluster import Cluster
 
 ROWS_A_PEER, SMALL_ROWS_A_PEER, ROWS_A_SECOND_A_PEER = 16_667, 80, 40 / 3
-DEV_FLAGS = "--stripe-rows 25000 --scrub-seconds 86400 --grace-seconds 30 --stash-mib 1".split()
+DEV_FLAGS = "--stripe-rows 25000 --scrub-seconds 86400 --grace-seconds 30 --stash-mib 0".split()
 # `bench` begins to ask once every producer has sent.
 WARM_UP = 5
 MARKED_DOWN = re.compile(r"has come or gone peer=(p\d+) up=false")

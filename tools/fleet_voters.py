@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Real voters with the catalog of 9,000 peers and a year of stripes: their memory, their restarts and what they write.
+"""Real voters with the catalog of 9,000 peers and 13 months of stripes: their memory, their restarts and what they write.
 
     cargo build --release --bin shardcount --example fleet
     tools/fleet_voters.py target/release DIR          # 12 cores, 4 GB of memory, 5 GB of disk, some 8 minutes
@@ -121,8 +121,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("release", type=Path, help="the folder with the binary and its examples")
     parser.add_argument("directory", type=Path, help="is made, and removed at the end")
-    parser.add_argument("--stripes", type=int, default=26_000_000)
-    parser.add_argument("--open", type=int, default=800_000, help="appends in open stripes at the start")
+    parser.add_argument("--stripes", type=int, default=4_866_048)
+    parser.add_argument("--open", type=int, default=3_200_000, help="appends in open stripes at the start; a fleet has at most so many")
     parser.add_argument("--rate", type=int, default=3600, help="commits a second")
     parser.add_argument("--seconds", type=int, default=360, help="of commits, before the restarts")
     arguments = parser.parse_args()

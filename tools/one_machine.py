@@ -151,6 +151,7 @@ def main() -> None:
     parser.add_argument("--dir", type=Path, help="keep the cluster here, so that a later run need not load")
     parser.add_argument("--peers", type=int, default=28)
     parser.add_argument("--rows", default="100M")
+    parser.add_argument("--feed", action="store_true", help="load the rows as switches send them")
     parser.add_argument("--queries", type=int, default=550, help="in each step")
     parser.add_argument("--append-rate", default="120k")
     parser.add_argument("--producers", type=int, default=9000)
@@ -161,7 +162,13 @@ def main() -> None:
     arguments.checkout = arguments.checkout or TOOLS.parent
     with tempfile.TemporaryDirectory() as scratch:
         directory = (arguments.dir or Path(scratch) / "cluster").resolve()
-        with Cluster(binary, directory, peers=arguments.peers, flags=["--drag"] * (not arguments.freezes_only)) as cluster:
+        flags = ["--drag"] * (not arguments.freezes_only)
+        if arguments.feed and not (directory / "bench.ledger").exists():
+            # Only a `bench` that starts the peers itself can have their stripes age at the feed's speed.
+            what = ["--load", "feed", "--rows", arguments.rows, "--schema", arguments.checkout / "examples/larchmont/schema.sql", *arguments.load_flag]
+            where = ["--binary", binary, "--dir", directory, "--peers", arguments.peers]
+            print("load:", output_of(arguments.binary, "bench", *what, *where, "--queries", 0, "--", *flags).splitlines()[-1], flush=True)
+        with Cluster(binary, directory, peers=arguments.peers, flags=flags) as cluster:
             machine = Machine(cluster, arguments, Path(scratch))
             try:
                 for step in ["load"] * (not (directory / "bench.ledger").exists()) + arguments.steps:

@@ -1,33 +1,44 @@
 #!/usr/bin/env python3
-"""What each query of the two mixes costs for each row of a week: in a cluster on this machine, and in DuckDB.
+"""What each query costs for each row in its window: in a cluster on this machine, in DuckDB, and if asked in ClickHouse.
 
-    shardcount dev --peers 14 --dir big --threads 1 &
-    shardcount bench --cluster big/cluster.json --rows 40M --queries 0
-    shardcount bench --cluster big/cluster.json --append-rate 0 --one-at-a-time 1 --only totals --export rows
-    tools/row_cost.py big/cluster.json --rows rows --duckdb logs.duckdb
+    shardcount bench --load feed --rows 20M --peers 14 --dir feed/cluster --export feed/rows --queries 0 -- --threads 1
+    tools/row_cost.py feed/cluster --binary target/release/shardcount
+    tools/row_cost.py feed/cluster --binary target/release/shardcount --queries mine.sql --clickhouse    # after `pip install chdb`
+
+With --binary it runs a copy of a stopped cluster, and leaves the original as it is. Without, give the cluster.json of a running one.
+
+A file of queries has the form of examples/larchmont/queries.sql. Give each an ORDER BY, and a top its score last. A line
+`-- duckdb: OLD => NEW` or `-- clickhouse: OLD => NEW` right after a query changes its text for that engine.
 
 CPU is that of all the peers' processes, less what they take when idle. Each figure is a median, after one untimed run.
-The last line is the geometric mean over the queries that no rollup serves. See docs/benchmark.md.
+Answers are compared with DuckDB's exact ones, and a difference fails the run. See docs/benchmark.md.
 """
 import argparse
+import contextlib
 import ctypes
 import json
+import math
 import os
 import re
 import statistics
+import subprocess
+import sys
+import tempfile
 import time
 import urllib.error
 import urllib.request
 from collections.abc import Iterator
 from datetime import datetime, timedelta
+from functools import partial
 from pathlib import Path
 from typing import Any, NamedTuple
+
+import copies
+from engines import LONG_SECONDS, ClickHouse, DuckDB, agreement, median_seconds
 
 EXAMPLES = Path(__file__).parents[1] / "examples" / "larchmont"
 MIXES = [EXAMPLES / "queries.sql", EXAMPLES / "unforeseen.sql"]
 WINDOW = re.compile(r"FROM (?:traffic|errors)\s+WHERE ts >= .*? ts < TIMESTAMP '.*?'")
-# A query that takes more CPU than this is timed only once.
-LONG_SECONDS = 8
 LIBC = ctypes.CDLL(None)
 
 Json = dict[str, Any]
@@ -89,7 +100,8 @@ class Peers:
         return sorted((self.run(sql) for _ in range(times)), key=lambda run: run.seconds)[times // 2]
 
     def rows_in_window(self, sql: str) -> int:
-        return int(self.ask(f"SELECT count(*) {WINDOW.findall(sql)[0]}")["rows"][0][0])
+        window = WINDOW.search(sql) or re.search(r"FROM (?:traffic|errors)", sql) or ["FROM traffic"]
+        return int(self.ask(f"SELECT count(*) {window[0]}")["rows"][0][0])
 
     def middling(self, column: str) -> str:
         """A value such that half of all rows have a commoner one."""
@@ -101,9 +113,9 @@ class Peers:
         raise SystemExit("the table has no rows")
 
     def parameters(self) -> dict[str, str]:
-        """They depend only on the rows. The window is nearly a week, with ragged ends."""
-        last = self.ask("SELECT max(date_trunc('hour', ts)) FROM traffic")["rows"][0][0]
-        end = datetime.fromisoformat(last[:19]) - timedelta(minutes=37, seconds=11)
+        """They depend only on the rows. The window is nearly a week, and ends within a minute just before the last row."""
+        last = self.ask("SELECT max(date_trunc('minute', ts)) FROM traffic")["rows"][0][0]
+        end = datetime.fromisoformat(last[:19]) - timedelta(seconds=131)
         far_ends = self.ask(
             "SELECT dst_ip, count(*) AS n FROM traffic WHERE dst_port = 22 GROUP BY 1 ORDER BY n DESC, 1 LIMIT 1000")
         return {
@@ -123,74 +135,87 @@ class Peers:
         }
 
 
-class DuckDB:
-    """Tables in order of time, in a file that a later run finds again."""
-
-    def __init__(self, path: Path, rows: Path) -> None:
-        import duckdb
-
-        self.database = duckdb.connect(str(path))
-        self.database.execute(f"SET threads = {len(os.sched_getaffinity(0))}; SET enable_progress_bar = false")
-        for table in ("traffic", "errors"):
-            self.database.execute(f"CREATE TABLE IF NOT EXISTS {table} AS FROM '{rows}/{table}-*.parquet' ORDER BY ts")
-        self.database.execute("CHECKPOINT")
-
-    def median_run(self, sql: str, times: int) -> tuple[float, Rows]:
-        sql = sql.replace("width_bucket(duration_ms, 0, 60000, 30)", "least(duration_ms // 2000, 30) + 1")
-        sql = re.sub(r"<< '(\d+\.\d+)\.0\.0/16'", r"LIKE '\1.%'", sql)
-        seconds: list[float] = []
-        while len(seconds) <= times and sum(seconds) < LONG_SECONDS:
-            began = time.process_time()
-            rows = self.database.execute(sql).fetchall()
-            seconds.append(time.process_time() - began)
-        return statistics.median(seconds[1:] or seconds), rows
+def questions(file: Path, parameters: dict[str, str]) -> Iterator[tuple[str, dict[str, str]]]:
+    """Each one's name, and its text for each engine."""
+    for name, sql, notes in re.findall(r"^-- (\w+) \d+ \w+\n(.*?);((?:\n-- \w+: [^\n]*)*)", file.read_text(), re.S | re.M):
+        texts = dict.fromkeys(["ours", "duckdb", "clickhouse"], sql)
+        for engine, old, new in re.findall(r"-- (\w+): (.*) => (.*)", notes):
+            texts[engine] = texts[engine].replace(old, new)
+        yield name, {engine: re.sub(r"(?<![:\w']):[a-z]\w*", lambda word: parameters[word[0]], text) for engine, text in texts.items()}
 
 
-def questions(parameters: dict[str, str]) -> Iterator[tuple[str, str]]:
-    for mix in MIXES:
-        for name, sql in re.findall(r"^-- (\w+) \d+ \w+\n(.*?);", mix.read_text(), re.S | re.M):
-            yield name, re.sub(r"(?<![:\w]):\w+", lambda word: parameters[word[0]], sql)
+def measure(peers: Peers, duck: DuckDB, house: ClickHouse | None, texts: dict[str, str], times: int) -> Json:
+    rows, run = peers.rows_in_window(texts["ours"]), peers.median_run(texts["ours"], times)
+    seconds = [run.seconds, median_seconds(partial(duck.ask, texts["duckdb"]), times)]
+    try:
+        seconds += [median_seconds(partial(house.ask, texts["clickhouse"]), times)] if house else []
+    except RuntimeError as refusal:
+        print(f"ClickHouse refused the next query: {str(refusal)[:100]}", file=sys.stderr)
+        seconds.append(math.inf)
+    stats, error = run.answer.get("stats", {}), run.answer.get("error")
+    return {
+        "sql": texts["ours"], "rows": rows, "ns": [each * 1e9 / rows for each in seconds],
+        "bytes": [stats.get("network_bytes", 0) / rows, run.read_bytes / rows], "scan": "coded" not in stats.get("routes", []),
+        "same": f"NO: {error['message']}" if error else agreement(texts["ours"], run.answer["rows"], duck.exactly(texts["duckdb"])),
+    }
 
 
-def agreement(sql: str, answer: Json, theirs: Rows) -> str:
-    """Whether the integers are the same. Ties may be broken either way, so of a top only the scores count."""
-    def integers(rows: Rows) -> list[int]:
-        return sorted(cell for row in rows for cell in (row[-1:] if "LIMIT" in sql else row) if type(cell) is int)
+def summary(results: list[Json]) -> str:
+    """Geometric means over the queries that no rollup serves."""
+    scans = [result["ns"] for result in results if result["scan"]]
+    if not scans:
+        return "no scans"
+    ratios = [ns[0] / ns[1] for ns in scans]
+    text = f"{len(scans)} scans: {statistics.geometric_mean(ratios):.2f} of DuckDB's CPU, at most {max(ratios):.2f}"
+    return text + (f"; {statistics.geometric_mean(ns[0] / min(ns[1:]) for ns in scans):.2f} of the better engine's" if len(scans[0]) > 2 else "")
 
-    if "error" in answer:
-        return str(answer["error"]["code"])
-    return "" if "approx" in sql else "yes" if integers(answer["rows"]) == integers(theirs) else "NO"
 
-
-def is_scan(answer: Json) -> bool:
-    return "coded" not in answer.get("stats", {}).get("routes", [])
+def compare(description: Path, arguments: argparse.Namespace, scratch: Path) -> bool:
+    """Prints the table, and says whether all answers were right."""
+    home = (arguments.cluster if arguments.binary else arguments.cluster.parent).resolve().parent
+    rows = arguments.rows or home / "rows"
+    duck = DuckDB(arguments.duckdb or home / "logs.duckdb", rows)
+    house = ClickHouse(home / "clickhouse", rows, scratch) if arguments.clickhouse else None
+    peers, results = Peers(description), {}
+    parameters = peers.parameters()
+    heading = ["ours, ns", "DuckDB, ns", *["ClickHouse, ns"] * bool(house), "over DuckDB", "network, B", "read, B"]
+    print("| query |", " | ".join(heading), "| same |\n| --- |" + " ---: |" * len(heading) + " --- |")
+    for file in arguments.queries or MIXES:
+        for name, texts in questions(file, parameters):
+            if not arguments.only or name in arguments.only.split(","):
+                result = results[name] = measure(peers, duck, house, texts, arguments.times)
+                figures = [*result["ns"], result["ns"][0] / result["ns"][1], *result["bytes"]]
+                print("|", " | ".join([name, *(f"{figure:.2f}" for figure in figures), result["same"]]), "|", flush=True)
+    print("\n" + summary(list(results.values())))
+    if arguments.json:
+        arguments.json.write_text(json.dumps(results, indent=1))
+    return not any(result["same"].startswith("NO") for result in results.values())
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("cluster", type=Path, help="the cluster.json of a loaded cluster that is running")
-    parser.add_argument("--rows", type=Path, required=True, help="what `shardcount bench --export` wrote")
-    parser.add_argument("--duckdb", type=Path, required=True, help="where DuckDB keeps those rows")
+    parser.add_argument("cluster", type=Path, help="a stopped cluster's folder, or a running one's cluster.json")
+    parser.add_argument("--binary", type=Path, help="runs a copy of the stopped cluster, upgraded to this binary's version")
+    parser.add_argument("--keep", type=Path, help="where the copy stays for the next run")
+    parser.add_argument("--flag", action="append", default=[], help="for the copy's `dev`, as in --flag=--threads=2")
+    parser.add_argument("--run", help="a shell command to run beside the copy instead, with SHARDCOUNT_CLUSTER set")
+    parser.add_argument("--rows", type=Path, help="what `shardcount bench --export` wrote [default: `rows` beside the cluster's folder]")
+    parser.add_argument("--duckdb", type=Path, help="where DuckDB keeps those rows [default: `logs.duckdb` there]")
+    parser.add_argument("--clickhouse", action="store_true", help="time ClickHouse too")
+    parser.add_argument("--queries", type=Path, action="append", help="a file of queries [default: both mixes]")
     parser.add_argument("--only", help="names of queries, separated by commas")
     parser.add_argument("--times", type=int, default=3)
+    parser.add_argument("--json", type=Path, help="also write the figures, and each query's text, to this file")
     arguments = parser.parse_args()
 
-    duck, peers = DuckDB(arguments.duckdb, arguments.rows), Peers(arguments.cluster)
-    ratios = []
-    print("| query | ours, ns | DuckDB, ns | ratio | network, B | read, B | same |\n| --- |" + " ---: |" * 5 + " --- |")
-    for name, sql in questions(peers.parameters()):
-        if arguments.only and name not in arguments.only.split(","):
-            continue
-        rows, ours = peers.rows_in_window(sql), peers.median_run(sql, arguments.times)
-        seconds, theirs = duck.median_run(sql, arguments.times)
-        network = ours.answer.get("stats", {}).get("network_bytes", 0)
-        figures = [ours.seconds * 1e9 / rows, seconds * 1e9 / rows, ours.seconds / seconds, network / rows]
-        cells = [name, *(f"{figure:.2f}" for figure in [*figures, ours.read_bytes / rows])]
-        print("|", " | ".join([*cells, agreement(sql, ours.answer, theirs)]), "|", flush=True)
-        if is_scan(ours.answer):
-            ratios.append(ours.seconds / seconds)
-    if ratios:
-        print(f"\n{len(ratios)} scans: {statistics.geometric_mean(ratios):.2f} of DuckDB's CPU, at most {max(ratios):.2f}")
+    with contextlib.ExitStack() as stack:
+        description = arguments.cluster
+        if arguments.binary:
+            copies.isolate()
+            description = stack.enter_context(copies.running(arguments.cluster, arguments.binary, arguments.keep, arguments.flag))
+        if arguments.run:
+            sys.exit(subprocess.run(arguments.run, shell=True, env=os.environ | {"SHARDCOUNT_CLUSTER": str(description)}).returncode)
+        sys.exit(not compare(description, arguments, Path(stack.enter_context(tempfile.TemporaryDirectory()))))
 
 
 if __name__ == "__main__":

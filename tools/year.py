@@ -16,7 +16,7 @@ PANELS = [
     ("stripes in the catalog", {"stripes": ""}),
     ("groups", {"groups": ""}),
     ("memory of a peer that never restarts, bytes", {"most_memory_bytes": "most", "least_memory_bytes": "least"}),
-    ("files of all peers", {"files": "all", "stash_files": "stash"}),
+    ("files of all peers", {"files": "all", "mirror_files": "mirrors"}),
     ("disks of all peers, bytes", {"disk_bytes": "all", "fragment_bytes": "fragments", "rollup_bytes": "rollups"}),
 ]
 ACROSS, LEFT, TOP, WIDTH, HEIGHT, GAP = 3, 50, 50, 260, 160, 50

@@ -26,7 +26,7 @@ The first retention under a name that never had a table does delete rows, as it 
 
 A tester tried to refute that. A peer could obey only after it has sent the client a byte and seen it acknowledged, but a proxy acknowledges for a client that has gone, and the reply must not begin before its status is known.
 A mark on each table that says "has had no drop sent" fails too: the first copy that any peer sees may be the late one. `recover` adds no case, since nothing is purged until a dated `RESUME EXPIRY`, before which the operator sets the given-up retentions again.
-The tester did find that a late [draft](1805-a-late-draft-deleted-rows.md) deleted rows, and that a [view's text](1806-texts-that-a-late-request-ends.md) can be lost.
+The tester did find that a late [draft](1805-a-late-draft-deleted-rows.md) deleted rows, and that a [view's text](1806-texts-that-a-late-request-ends.md) could be lost.
 
 **Cost.** Somebody must purge what psql or curl drops. A purge or a shorter retention by those takes two requests.
 

@@ -15,4 +15,4 @@ The number is drawn, since the forgotten run may have leapt from the same id. Tw
 
 **What is left.** After a cluster is restored from a backup, and the directory that `invite` uses is too, an invited machine can get the ids of a later one that is still off. One of the two then ends the other's peers. With `host` that takes a rare chance. **Meanwhile.** Start all machines that joined after the backup before you add any, or empty their whole directories.
 
-**Tests.** `recovery/test_restored_founder_gives_ids_again.py` and `recovery/test_ids_of_a_machine_that_is_off.py`.
+**Tests.** `recovery/test_ids_of_a_machine_that_is_off.py`.

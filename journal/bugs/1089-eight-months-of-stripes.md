@@ -1,6 +1,6 @@
-# 1089. Some months of stripes take every voter past its memory
+# 1089. Enough months of stripes take every voter past its memory
 
-**Open.** A review of the documents found it. With a year's 26 million stripes, [real voters](../voter-memory.md) had 233 MiB, and 255 after a blackout, before any query.
+**Open.** A review of the documents found it. It then came in the eighth month of 9,000 peers. With [fewer stripes](../fewer-stripes.md), [real voters](../votes-in-turn.md) with 13 months had 184 MiB, and 238 after a blackout, before any query.
 
 **Cause.** Every voter keeps all cells' stripes in memory.
 
@@ -10,6 +10,6 @@
 - Refusing appends, as for [producers](409-producers-fill-a-voter.md), would stop a fleet for the sake of a limit that its operator can raise.
 - [Keeping old stripes' records on their members](../volumes.md#the-options) would end it. That takes a new kind of file, which repair, the scrub and `recover` must all look after.
 
-**What is left.** With 9,000 peers, some months of stripes take every voter past the default `memory_mib`. **Meanwhile.** Raise it, or shorten the retention.
+**What is left.** With 9,000 peers each month adds 6 MiB. So a voter passes the default `memory_mib` after about two years, and in a blackout from about the 16th month. **Meanwhile.** Raise it, or shorten the retention.
 
-**Tests.** `tests/volumes/test_voters_memory.py`, at a quarter of the size. It fails at its last line, where a voter had 128 MiB against a limit of 64. `tools/fleet_voters.py` measures the whole.
+**Tests.** `tests/volumes/test_voters_memory.py`, with a quarter of the memory. It fails at its last line. `tools/fleet_voters.py` measures the whole.

@@ -11,4 +11,4 @@ After a restart a rate is now awaited for three of its former periods, and for 1
 
 **Cost.** A rate that came less often than every 20 minutes is awaited for longer than before.
 
-**Tests.** `tests/listeners/test_totals_after_another_listener_is_added.py`, and `the_wait_after_a_restart_goes_by_how_often_the_rate_used_to_come`.
+**Tests.** `tests/listeners/test_another_listener_is_added.py`, and `test_the_reports_outlast_a_listener_that_is_added_in_front`. No rate is [awaited](../flows-counted-once.md) any more.

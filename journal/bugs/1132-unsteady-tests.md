@@ -21,3 +21,7 @@
 
 **A search of lost slices.** `test_a_search_of_lost_slices_is_exact_and_moves_few_bytes` once moved 6.9 MB against its limit of 6 on a crowded machine, with the right answer. Ten runs by itself passed, as did ten with version 3.
 The sieve passes by a member that answers late, so that is the likely cause, but it was not traced. The test now has cores of its own, and the same limit.
+
+**Stand-ins for long strings.** `test_stand_ins_for_long_strings_keep_to_the_limit` checks memory, but its eight queries also need some 90 s of CPU within the client's 45 s.
+On a machine with seven times as much work as cores, all eight timed out, with b91493e2 as with the later code. The test now has eight cores of its own, and the same limits.
+That such queries all time out on starved cores, where some could have been refused and the rest answered, is a weakness of the program and has not been traced.

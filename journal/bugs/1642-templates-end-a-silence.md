@@ -8,4 +8,4 @@
 
 **Cost.** A lone listener that loses all of an exporter's records for over 30 seconds takes baselines, also if it hears templates meanwhile.
 
-**Tests.** `tests/listeners/test_totals_overtaken_or_shared.py`.
+**Tests.** `test_whatever_comes_between_its_reports` in `tests/listeners/test_totals_count_once.py`, since totals [count at their end](../flows-counted-once.md).

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Tests.** `tests/listeners/test_totals_overtaken_or_shared.py`.
+**Tests.** `test_whatever_comes_between_its_reports` in `tests/listeners/test_totals_count_once.py`, since totals [count at their end](../flows-counted-once.md).

@@ -6,4 +6,4 @@
 
 **What is left.** In one simulated run, expiry was still held two seconds after wrong clocks had returned. It is not known whether that would have ended by itself. **Meanwhile.** If a hold outlasts the clocks' fault, check them and run `RESUME EXPIRY`.
 
-**Tests.** `test_untraced_seeds.py`.
+**Tests.** None shows it, since the peers have changed and the seed is now another run. `test_untraced_seeds.py` demands that the run passes.

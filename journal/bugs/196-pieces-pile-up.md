@@ -7,7 +7,7 @@ At f3b1eb3 a member with a slow disk and a limit of 80 MiB reached 113.
 
 A member took in every piece that was sent. Only the queue for its disk had a bound, of 48 MiB, and each piece is there twice for a while. None of it asked for room, so it came on top of the caches and of the member's own append.
 
-A writer now asks before it sends a piece of 512 KiB or more (`append::deliver::turns`). A member lets 16 MiB of those be on their way or wait for its disk, and has its caches make way first. The rest stay with their writers,
+A writer now asks before it sends a piece of 512 KiB or more (`append::deliver::turns`), and since [bug 85](85-seen-and-never-traced.md) for smaller ones too. A member lets 16 MiB of those be on their way or wait for its disk, and has its caches make way first. The rest stay with their writers,
 who hold them anyway. A turn that is not used within 3 s goes to the next, so that a slow writer holds up nobody for longer.
 
 **Cost.** One more round trip for a large piece, and a new message. Fewer large pieces share a sync. With syncs of 2 s, on 14 peers where nobody can go round that disk, 13 bodies of 60 MB at once were all stored in under half a minute before, some at a second try.

@@ -18,4 +18,4 @@ An exporter that was moved from another listener also had its running flows coun
 
 **Cost.** An exporter of totals whose own fields change with every report, and that neither numbers its flows nor gives a reason for a report, gets only baselines after each flow's first report.
 
-**Tests.** `listeners/test_flows_that_look_alike.py`. No real exporter of totals was tried.
+**Tests.** `listeners/test_totals_count_once.py`, since totals [count at their end](../flows-counted-once.md). No real exporter of totals was tried.

@@ -8,7 +8,7 @@ The root took the first relay's word that stripes were lost, though a relay know
 
 The root now asks its other relays for a census, all at once. If one finds ten fragments of every stripe, the round is put to it. The same holds for a root that is its own relay.
 
-It costs a query that really has lost rows one more round trip, or up to 2 s if members are frozen. A relay with broken links is still asked first, so its queries wait until it has given up on the members.
+It costs a query that really has lost rows one more round trip, or up to 2 s if members are frozen. The wait until such a relay had given up on the members was [bug 2050](2050-a-round-hangs-on-its-relay.md).
 
 `test_half_cut_relay.py` and the scenario `half-cut-feeder` show it.
 

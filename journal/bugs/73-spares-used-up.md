@@ -19,5 +19,6 @@ There are never more groups than stripes, and they go as their rows expire.
 **Cost.** That weaker guard against a peer which records what it is sent. A new command, which waits until version 3 is finalized. Such slots of a stripe are repaired one after another.
 
 **What is left.** In a cell of under about 35 peers, many outages leave more groups than it needs, which slows queries. **Meanwhile.** Add peers, or set a grace that outlasts your outages.
+A drain in such a cell [once moved](../version-4-checked.md#every-failure) 1.4 stripes a second, where a fresh one moved 10 to 15. That was not traced.
 
 **Tests.** `tests/test_spares_used_up.py`. Its last test is expected to fail, though the groups do fold back in some runs.

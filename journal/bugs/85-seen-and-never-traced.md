@@ -64,4 +64,42 @@ Which three tests had timed out at first is not known.
 Two runs of the rough benchmark on 1,000 peers on one busy machine, with the fixes for memory, had 10 peers frozen by turns. They had 395 freezes and 12 deaths, 5 with the disk emptied. All 424 answers were right, and no query failed or was refused.
 The tables had 2.3 and 0.4 million rows, since the loading was cut short. An earlier try, on f3b1eb3, got about two cores, took almost no appends, and was given up before any query.
 
+## A bulk load on 140 machines of one core
+
+In [three loads](../a-cell-with-mirrors.md) of 1.14 billion rows the largest peer took 219 MiB with 80fad5c5, and 258 and 377 with mirrors. The mean was 50 to 53 in all three, and no append failed.
+Two later loads with 76da1be2 had 791 and 241, with the same mean. Their logs were not kept.
+Fetching mirrors is bounded, by our reading. No query's run passed 227.
+
+Pieces of under 512 KiB took no turn (`append::deliver::turns`), and those of a bulk load are about that size. So we stalled one disk of 14 for 8 s, under 156 appends with pieces of about 400 KB.
+
+| | the member while its disk stood still, MiB | at most | appends refused |
+| --- | --- | --- | --- |
+| before, 5 runs | 62 to 66 | 111 to 136 | 34 in each |
+| with turns, 2 runs | 29 and 30 | 77 and 108 | none |
+
+Beside other clusters the stall lasted 22 to 33 s, since more syncs had queued at the slow disk. The old code then refused up to 34 appends, and the new one up to 58, whose 25 s had run out.
+
+Now each piece of 64 KiB or more waits for its turn. A writer sends smaller ones at once while the member owes it answers for under 128 KiB, and asks for a turn beyond that. A cell's writers can so have about 34 MiB at a member, on the way or waiting.
+No message changes. A postman's letters take no turn, since it refuses mail for a member that lags. The tests are in `append/tests/turns.rs`.
+Refusing pieces when they arrive was the other option, and was not built: it bounds neither those that are half received nor those that wait to be decoded.
+
+**Not shown:** that this was the cause. A stalled disk alone cannot explain 791 MiB, since the store refuses pieces beyond 48 MiB. The turns also bound the pieces that wait before the store, as at a member that has no core.
+The filling of mirrors beside the appends is still a suspect.
+
+With turns for pieces of any size, a load still had one peer at **512** MiB, against a mean of 50. Its log said nothing. One more lead is untried: a turn lapses after 3 s and its piece is still taken, so a member that reads slowly can be sent any number.
+
+One of twelve starts of all peers there [never came to rest](../a-cell-with-mirrors.md#a-start-that-failed). That was not traced either.
+
 **What is left.** Under heavy load, two voters have failed to come back after a restart, and starved peers have taken up to 732 MiB against a limit of 256. Two ways past that limit are mended. Neither failure can be reproduced, so a cause may be left.
+
+## Starved members
+
+A member that lacks processor time [falls behind with its seals](2180-each-seal-waited-for-later-receipts.md) without a bound, and each unsealed stripe takes memory there. Eight queries of very long strings with four peers dead [all timed out](1132-unsteady-tests.md) on starved cores.
+Both tests now have cores of their own, so neither shows this any more. `test_appends_do_not_outrun_the_seals_of_one_slow_member` shows the first with a slow disk: over 4,000 stripes are unsealed within 20 s.
+Only refusing appends would bound that where no other peer can take the member's place, and a stripe takes about 6 KiB. So it is left.
+
+## A very costly query repeats its first pass
+
+If a query's keys are cheap and its measures take seconds for each task, the keys are scanned about twice. Where a memo has made them cheap, the whole query was a third to two thirds slower than without memos ([the runs](../steady-tests.md#a-long-query-whose-first-pass-became-cheap)). The answers were right.
+It is not the hedges: with them off, each row was scanned 3.34 times against 2.13. A step that proves lengthy fails its whole task (`member::pace`), whose chunks then begin at the first step.
+Asking only that step in chunks would end it, and needs a lead that can cut a step's rows and numbers by stripe. `tests/test_costly_measure.py` shows it.

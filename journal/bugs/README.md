@@ -279,7 +279,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1017](1017-remove-vouches-for-a-silent-peer.md) | `remove` vouches for a silent peer that a recovery has forgotten | Fixed |
 | [1018](1018-one-later-note.md) | One later disk makes `recover` delete restored rows | Fixed |
 | [1019](1019-retention-of-given-up-rows.md) | A retention did not know of given-up rows | Fixed |
-| [1020](1020-commits-that-five-voters-forgot.md) | The sound pieces of a commit that five voters forgot are deleted | Partly fixed |
+| [1020](1020-commits-that-five-voters-forgot.md) | The sound pieces of a commit that five voters forgot are deleted | Fixed |
 | [1021](1021-hidden-jump.md) | Status hid a jump of the clocks after a recovery | Limit |
 | [1022](1022-uncounted-losses-of-listeners.md) | Listeners lost records without counting them | Fixed |
 | [1023](1023-founded-twice.md) | A second cluster is founded under the same ids | Fixed |
@@ -334,7 +334,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1086](1086-reads-after-a-blackout.md) | Reads multiply while voters return from a blackout | Fixed |
 | [1087](1087-one-slow-peer-is-waited-for.md) | One slow or half-cut peer is waited for | Fixed |
 | [1088](1088-pauses-of-zones-and-rollouts.md) | A zone's outage pauses appends for 8.5 s | Partly fixed |
-| [1089](1089-eight-months-of-stripes.md) | Some months of stripes take every voter past its memory | Open |
+| [1089](1089-eight-months-of-stripes.md) | Enough months of stripes take every voter past its memory | Open |
 | [1090](1090-twins-nuls-and-inodes.md) | Twins, a NUL in a string, and a damaged inode | Fixed |
 | [1100](1100-a-root-token-of-ones-own.md) | Whoever has one peer's file can read, add rows and run `recover` | Partly fixed |
 | [1101](1101-revoked-token-after-recover.md) | `recover` brings a revoked token back | Fixed |
@@ -376,7 +376,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1215](1215-four-slow-machines.md) | Four slow machines of several peers stop all appends | Fixed |
 | [1216](1216-stand-in-past-its-memory.md) | A stand-in for long strings can pass its memory | Fixed |
 | [1217](1217-unlisted-holder-out-of-reach.md) | `remove` let a running holder of given-up rows go, at a peer that did not know its address | Fixed |
-| [1218](1218-a-slow-machine-sets-the-p99.md) | A peer that is short of CPU slows every scan | Open |
+| [1218](1218-a-slow-machine-sets-the-p99.md) | A peer that is short of CPU slows every scan | Limit |
 | [1219](1219-first-attempt-restored.md) | An unanswered attempt is restored though its retry was kept | Fixed |
 | [1260](1260-drain-during-a-search.md) | `drain` and `remove` let a peer go with given-up rows that the search has not found | Fixed |
 | [1261](1261-half-cut-members.md) | With four of 20 peers half cut off, sound peers refuse appends again and again | Fixed |
@@ -462,7 +462,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1655](1655-restored-rows-expire-before-finalize.md) | An old snapshot of a restored table lost rows that expired before the upgrade was final | Fixed |
 | [1660](1660-hold-after-the-clocks-return.md) | In one simulated run, expiry was still held after the clocks had returned | Open |
 | [1661](1661-false-alarms-of-the-promise-check.md) | Two scenarios of the promise check can fail though the promises hold | Open |
-| [1662](1662-no-quorum-on-slow-disks.md) | A change got `no_quorum` though the catalog was only slow | Open |
+| [1662](1662-no-quorum-on-slow-disks.md) | A change got `no_quorum` though the catalog was only slow | Fixed |
 | [1700](1700-firewall-counted-twice.md) | A Cisco ASA's traffic was counted twice | Fixed |
 | [1701](1701-replies-lost.md) | Replies were lost, or given to the wrong end | Fixed |
 | [1702](1702-a-zero-hides-a-value.md) | A zero in one field hid the value in its alternative | Fixed |
@@ -470,9 +470,9 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1704](1704-a-new-listener-after-an-upgrade.md) | A listener that is new after an upgrade counts older flows again | Fixed |
 | [1705](1705-counts-without-a-column.md) | After an upgrade, the counts of unsampled exporters were lost | Fixed |
 | [1706](1706-a-listener-misses-a-revert.md) | A listener that had missed a revert counted flows again | Fixed |
-| [1707](1707-totals-under-an-old-leader.md) | During an upgrade from version 3, totals are lost until a new binary leads | Open |
+| [1707](1707-totals-under-an-old-leader.md) | During an upgrade from version 3, totals are lost until a new binary leads | Fixed |
 | [1708](1708-a-rate-outlasts-two-restarts.md) | A rate from before an exporter's restart was used after the listener's | Fixed |
-| [1709](1709-a-total-of-four-bytes-wraps.md) | A total of four bytes counts too little once it has wrapped | Open |
+| [1709](1709-a-total-of-four-bytes-wraps.md) | A total of four bytes counted too little once it had wrapped | Fixed |
 | [1710](1710-a-zero-of-another-meaning.md) | A zero hid a count of another meaning, and no column kept it | Fixed |
 | [1711](1711-a-count-without-its-meaning.md) | A second listener stored counts without their meaning | Fixed |
 | [1725](1725-a-recovery-that-worked-was-said-to-have-failed.md) | On slow machines, a `recover` that had worked said that the catalog did not start | Fixed |
@@ -484,7 +484,7 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1780](1780-restore-on-a-later-directory.md) | `restore` takes a directory that was not put back for a copy | Fixed |
 | [1785](1785-numbers-given-twice-after-a-restore.md) | After `restore`, some abandoned snapshots had a second answer | Fixed |
 | [1805](1805-a-late-draft-deleted-rows.md) | A late order for a draft deleted the rows of the present one | Fixed |
-| [1806](1806-texts-that-a-late-request-ends.md) | The text of a view that a late request has ended is kept only for a while | Open |
+| [1806](1806-texts-that-a-late-request-ends.md) | The text of a view that a late request has ended was kept only for a while | Fixed |
 | [1807](1807-producers-of-forgotten-names.md) | The producers of dropped tables could fill their room for good | Fixed |
 | [1808](1808-bench-after-a-drop.md) | `bench` could not load a cluster whose tables of an earlier run had been dropped | Fixed |
 | [1820](1820-many-templates.md) | Open vSwitch lost all its IPFIX flows | Fixed |
@@ -511,3 +511,40 @@ Those that are open or partly fixed are the [known issues](../../docs/known-issu
 | [1861](1861-a-frozen-page-shows-a-healthy-cluster.md) | The cluster page of a frozen peer showed a healthy cluster | Fixed |
 | [1862](1862-a-chart-draws-through-an-outage.md) | A chart drew traffic through hours that had no rows | Fixed |
 | [1863](1863-billing-without-idle-intervals.md) | The billing examples left out idle intervals | Fixed |
+| [1930](1930-a-wrap-that-no-report-shows.md) | A wrap that no report shows | Limit |
+| [1931](1931-reports-that-a-listener-does-not-find.md) | A listener does not find every report that the cluster got | Fixed |
+| [1932](1932-wraps-that-only-the-table-showed.md) | A flow lacked the wraps that only its table's rows showed | Fixed |
+| [2280](2280-wraps-added-to-copies.md) | Wraps were added to copies of rows, and could be added twice | Fixed |
+| [2281](2281-flows-that-share-a-key.md) | Flows that shared a key with thousands of others never got their wraps | Fixed |
+| [2282](2282-packets-that-wrap-to-a-few.md) | A flow whose packets wrapped to a few was never corrected | Fixed |
+| [2283](2283-wraps-added-to-columns-of-ones-own.md) | Wraps were added to a count that `fields` had replaced | Fixed |
+| [2284](2284-a-spool-that-comes-back.md) | A spool that came back after a run on an empty disk passed for stored | Fixed |
+| [2285](2285-counts-between-a-commit-and-a-crash.md) | A crash after a commit lost the batch's counts for a companion | Fixed |
+| [2286](2286-a-clean-stop-with-a-spool.md) | A peer stopped with status 0 while its spool had an earlier run's records | Fixed |
+| [2287](2287-totals-of-a-run-that-was-cut-off.md) | A run that was cut off from its start lost the counts of all final totals | Fixed |
+| [2288](2288-a-peer-removed-with-its-spool.md) | `drain` and `remove` called a peer done while records waited in its spool | Fixed |
+| [2289](2289-a-spool-after-a-run-on-an-older-copy.md) | A spool is lost if its peer has run on an older copy of the disk meanwhile | Fixed |
+| [2050](2050-a-round-hangs-on-its-relay.md) | A round waited 7 s for a relay with five dead links | Fixed |
+| [2100](2100-power-cut-before-a-restores-leap.md) | A power cut before a restore's leap gave one snapshot a second answer | Fixed |
+| [2101](2101-pieces-dropped-while-the-last-receipt-was-off.md) | Pieces were dropped while the only disk with their receipt was off | Fixed |
+| [2102](2102-a-companion-outlived-its-table-unnoticed.md) | A companion outlived its table's rows unnoticed | Fixed |
+| [2160](2160-copy-guessed-at-its-lines.md) | COPY left out some lines without a word, and refused some sound rows | Fixed |
+| [2161](2161-formulas-in-a-download.md) | The console's download let a log's text become a formula | Fixed |
+| [2140](2140-large-stripes-took-a-peer-past-its-memory.md) | Large stripes took a peer past its memory | Fixed |
+| [2120](2120-mirrors-keep-their-room-from-a-query.md) | Mirrors kept their room from a query, which was refused | Fixed |
+| [2141](2141-wide-tables-sealed-together.md) | Wide tables that were sealed together took a peer past its memory | Fixed |
+| [2180](2180-each-seal-waited-for-later-receipts.md) | Each seal waited for a sync of later receipts | Fixed |
+| [2220](2220-parked-replies-counted-twice.md) | Parked replies were counted twice after a rollup proved unreadable | Fixed |
+| [2560](2560-a-definition-on-one-line.md) | The shell printed a table's definition on one line | Fixed |
+| [2320](2320-lost-stripes-blocked-other-tables.md) | One table's lost stripes kept another table's sound ones from being repaired | Fixed |
+| [2321](2321-lost-stripes-before-sound-ones.md) | Many lost stripes keep the older ones of their group from moving | Limit |
+| [2322](2322-former-voters-crowd-the-voters.md) | After a blackout every former voter surveyed the voters once a second | Fixed |
+| [2300](2300-kept-patterns-held-megabytes.md) | The patterns that a thread kept held megabytes | Fixed |
+| [2440](2440-ushers-added-a-round-trip.md) | With a little lag, every query waited a round trip for the ushers | Fixed |
+| [2441](2441-a-heavy-bucket-was-copied-four-times.md) | A lead held a heavy bucket's strings four times | Fixed |
+| [2400](2400-counts-kept-on-two-copies-of-a-disk.md) | Counts for a companion are stored twice if two copies of a disk have each kept them | Fixed |
+| [2420](2420-the-post-kept-a-narrow-link-full.md) | The post kept a narrow link full | Fixed |
+| [2580](2580-a-copy-that-lacks-a-spool-file.md) | Spooled records were lost after a run on a copy of the disk that lacked their file | Fixed |
+| [2581](2581-counts-of-a-series-without-a-note.md) | A copy of a disk that had a batch's counts without its rows doubled the counts | Fixed |
+| [2600](2600-what-a-flawed-copy-of-a-spool-costs.md) | A sound copy does not bring back a spool file's damaged middle | Open |
+| [2620](2620-running-query-is-refused.md) | On starved cores, a long query is ended halfway with `overloaded` | Open |

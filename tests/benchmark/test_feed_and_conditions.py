@@ -1,10 +1,15 @@
 """`bench` loads a feed, imposes its conditions and spans a month or a year, and every answer is right."""
+import ctypes
 import json
+import mmap
 import os
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
+
+from cluster import Cluster
 
 QUICK = "--queries 19 --rate 100000 --append-rate 200 --producers 14 --period-ms 500"
 # Rough, but with no other fault than the one under test.
@@ -63,6 +68,16 @@ def test_a_feed_in_real_time_has_the_same_rows(start_cluster):
     assert "at speed 1," in last and loaded[0] == loaded[1] and len(loaded[0][0]) == 14
 
 
+def test_a_quick_feed_ages_its_stripes_as_quickly_and_only_while_it_loads(binary, tmp_path):
+    """Two and a half hours of one switch are far too few rows to fill a stripe, so every half hour ends one."""
+    flags = "--peers 14 --load feed --feed-switches 1 --rows 120k --feed-speed 450 --queries 0".split()
+    subprocess.run([binary, "bench", "--dir", tmp_path, *flags], check=True)
+    with Cluster(binary, tmp_path) as cluster:
+        argv = cluster.peers[0]["argv"]
+        assert json.loads(Path(argv[argv.index("--config") + 1]).read_text())["peer"]["settings"]["stripe_age_ms"] == 1_800_000
+        assert cluster.status()["stripes"]["total"] >= 2 * 3
+
+
 @pytest.mark.parametrize(("span", "days"), [("month", 30), ("year", 365)])
 def test_a_longer_span_is_loaded_and_asked(start_cluster, span, days):
     cluster = start_cluster()
@@ -83,11 +98,11 @@ def loaded(cluster):
 
 
 def is_cached(path):
-    with open(path, "rb") as file:
-        try:
-            return os.preadv(file.fileno(), [bytearray(1)], 0, os.RWF_NOWAIT) == 1
-        except BlockingIOError:
-            return False
+    """Whether its first page is. A read that may not wait would still fetch the page, and at times get it."""
+    with open(path, "rb") as file, mmap.mmap(file.fileno(), 1, access=mmap.ACCESS_COPY) as page:
+        resident = ctypes.c_ubyte()
+        assert ctypes.CDLL(None).mincore(ctypes.byref(ctypes.c_char.from_buffer(page)), ctypes.c_size_t(1), ctypes.byref(resident)) == 0
+        return bool(resident.value & 1)
 
 
 def test_cold_drops_the_peers_files_from_the_page_cache(loaded):

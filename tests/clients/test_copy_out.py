@@ -82,7 +82,7 @@ def test_a_prepared_copy_runs(both):
 @pytest.mark.parametrize("statement, state, cause", [
     ("COPY log TO STDOUT", "0A000", "raw records"),
     ("COPY (SELECT * FROM log) TO STDOUT", "0A000", "raw records"),
-    ("COPY odd FROM STDIN", "0A000", "shardcount load"),
+    ("COPY odd FROM 'odd.csv'", "0A000", "only FROM STDIN"),
     ("COPY odd TO 'odd.csv'", "0A000", "only TO STDOUT"),
     ("COPY (DROP TABLE odd) TO STDOUT", "42601", "takes a query"),
     ("COPY (SELECT 1 TO STDOUT", "42601", "at the end"),

@@ -2,17 +2,13 @@
 import pytest
 from selenium.webdriver import ActionChains, Keys
 
-from browser import Console, chromium
+from browser import signed_in
 from cluster import eventually
 
 
 @pytest.fixture
 def console(cluster):
-    with chromium() as driver:
-        console = Console(driver)
-        console.open(cluster)
-        console.sign_in(cluster.token)
-        console.await_shown("#tables > *")
+    with signed_in(cluster, "#tables > *") as console:
         yield console
 
 

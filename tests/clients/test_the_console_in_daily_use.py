@@ -2,7 +2,7 @@
 import pytest
 from selenium.webdriver import Keys
 
-from browser import Console, chromium
+from browser import signed_in
 from cluster import eventually
 
 
@@ -11,11 +11,7 @@ def console(cluster):
     cluster.ask("CREATE TABLE flows (ts TIMESTAMP, subscriber_id INT, switch_id INT, site VARCHAR, bytes BIGINT)")
     rows = (f"2027-01-04 0{n}:00,{n},7,site{n},{n}000000000000000\n" for n in (1, 2))
     cluster.deliver("flows", "ts,subscriber_id,switch_id,site,bytes\n" + "".join(rows))
-    with chromium() as driver:
-        console = Console(driver)
-        console.open(cluster)
-        console.sign_in(cluster.token)
-        console.await_shown("#tables summary")
+    with signed_in(cluster, "#tables summary") as console:
         yield console
         assert console.complaints() == []
 

@@ -4,7 +4,6 @@ import json
 import pytest
 
 from cluster import eventually, refused
-from known_issues import open_bug
 from trash.trash_helpers import create, in_trash
 
 
@@ -52,11 +51,12 @@ def test_an_earlier_snapshot_has_the_text_of_a_view(cluster, name, late):
     assert "4711" in str(text_at(cluster, name, before))
 
 
-@open_bug(1806)
-def test_it_has_that_until_a_purge(cluster):
-    before = make_view(cluster, "crowded_out")
+def test_the_trash_has_that_until_a_purge(cluster):
+    make_view(cluster, "crowded_out")
     cluster.ask("DROP VIEW crowded_out")
     for number in range(50):
         cluster.ask(f"CREATE VIEW long_{number} AS SELECT '{'x' * 50_000}' AS text")
         cluster.ask(cluster.dated(f"DROP VIEW long_{number}"))
-    assert "4711" in str(text_at(cluster, "crowded_out", before))
+    assert "4711" in str(cluster.rows("SHOW TEXTS OF crowded_out"))
+    cluster.ask(cluster.dated("PURGE TRASH"))
+    assert cluster.rows("SHOW TEXTS OF crowded_out") == []

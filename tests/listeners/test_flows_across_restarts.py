@@ -94,5 +94,5 @@ def test_nothing_of_a_flow_is_saved(cluster):
     assert terminate(cluster) == 0
     files = {file.suffix: file.read_bytes() for file in saved(cluster, "exporters").parent.iterdir()}
     cluster.restart(PEER)
-    assert files.keys() == {".exporters", ".trail"} and sum(map(len, files.values())) < 500
+    assert files.keys() == {".exporters", ".trail", ".left-at"} and sum(map(len, files.values())) < 500
     assert not any(FLOW[end] in content for content in files.values() for end in (SRC, DST))

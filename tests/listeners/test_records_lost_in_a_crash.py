@@ -1,4 +1,4 @@
-"""A listener's next run tells how many records its peer's crash took from the queue."""
+"""A listener's next run tells how many records its peer's crash took from the queue. These listeners have no spool, so records stay there."""
 import re
 import shutil
 import socket
@@ -18,7 +18,7 @@ def left_uncommitted(cluster, peer=PEER):
 
 @pytest.mark.parametrize("has_table, lost", [(False, "30"), (True, "0")], ids=["queued", "control_committed"])
 def test_records_that_a_crash_takes_from_the_queue_are_counted(cluster, has_table, lost):
-    listener = Listener(cluster, "syslog_udp", create=has_table)
+    listener = Listener(cluster, "syslog_udp", create=has_table, spool_mib=0)
     listener.send(*30 * [b"<13>Jan  6 08:00:00 sw1 app: text"])
     eventually(lambda: listener.counts().get("stored" if has_table else "received") == 30, "all messages")
     time.sleep(3)
@@ -36,7 +36,7 @@ def test_so_are_those_of_a_peer_that_starts_afresh(start_cluster, tmp_path):
     voters = voters_of(cluster)
     onlooker = max(set(range(15)) - set(voters))
     others = [peer for peer in range(15) if peer != onlooker]
-    cluster.reconfigure(onlooker, listeners=[{"protocol": "syslog_tcp", "listen": "{}:{}".format(*address), "allow": ["127.0.0.0/8"]}])
+    cluster.reconfigure(onlooker, listeners=[{"protocol": "syslog_tcp", "listen": "{}:{}".format(*address), "allow": ["127.0.0.0/8"], "spool_mib": 0}])
     for peer in voters:
         with cluster.while_frozen(peer):
             shutil.copytree(Path(cluster.peers[peer]["dir"], "catalog"), tmp_path / f"{peer}/catalog")

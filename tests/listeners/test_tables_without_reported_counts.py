@@ -7,7 +7,7 @@ import pytest
 
 from cluster import eventually
 from listeners.datagrams import BYTES, FLOW, INTERVAL, NOW, PACKETS, flows
-from listening import PEER, PORT, Listener, documented
+from listening import PEER, PORT, Listener, await_empty_spool, documented
 
 TOTAL, REASON, OUT_BYTES, START = (85, 8), (136, 1), (23, 4), (150, 4)
 RATE = {INTERVAL: 1}
@@ -51,10 +51,13 @@ def test_a_table_stays_as_it_is_while_every_count_has_its_place(cluster):
     assert listener.rows("SELECT sum(bytes), sum(reported_bytes) FROM t") == [[1000, 500]]
 
 
-def test_a_table_that_can_take_no_more_columns_counts_what_it_loses(cluster):
+def test_a_table_that_can_take_no_more_columns_gets_a_companion(cluster):
     listener = listener_of(cluster, ", ".join(["bytes BIGINT", "sampling BIGINT", *(f"c{n} INT" for n in range(508))]))
-    assert listener.settled() == COUNTED | {"no_column": 2}
+    assert listener.settled() == COUNTED | {"spooled": 2}
     assert listener.rows("SELECT sampling, sum(bytes) FROM t GROUP BY 1 ORDER BY 1") == [[0, 1000], [1, 2700]]
+    sql = f"SELECT reported_as, sampling, sum(reported_bytes), sum(reported_out_bytes), count(*) FROM {listener.table}_reported GROUP BY 1, 2 ORDER BY 1"
+    await_empty_spool(cluster)
+    assert cluster.rows(sql) == [["delta", 1, None, 9000, 1], ["total", 1, 500, None, 1]]
 
 
 def test_columns_of_those_names_that_mean_something_else_take_nothing(cluster):

@@ -1,13 +1,16 @@
 """Promise 223: what listeners of version 3 have counted is not counted again, while peers are upgraded one by one or go back."""
+import itertools
 import json
 import os
 import socket
 import time
+from pathlib import Path
 
 import pytest
 
 from cluster import eventually
 from listeners.datagrams import SRC_PORT, flows
+from listeners.test_spool import OTHERS, await_written, restart_alone
 from listening import PEER, PORT, UNSAMPLED, Listener, documented
 
 OLD_BINARY = os.environ.get("SHARDCOUNT_VERSION_3")
@@ -57,3 +60,39 @@ def test_flows_that_run_across_it(start_cluster, binary):
     assert listener.rows("SELECT src_port, sum(bytes), max(reported_bytes) FROM t GROUP BY 1 ORDER BY 1") == [
         [1, 2000, 3000], [2, 2000, 3000], [3, 2000, 3000], [4, 0, None], [5, 6000, 3000],
     ]
+
+
+@pytest.mark.skipif(not OLD_BINARY, reason="SHARDCOUNT_VERSION_3 must name the binary of 80fad5c5")
+def test_a_later_flow_counts_though_its_listeners_run_never_learned_the_time(start_cluster, binary):
+    cluster = start_cluster(binary=OLD_BINARY)
+    listener, before = Listener(cluster, "netflow"), time.time()
+    for peer in range(14):
+        cluster.kill(peer)
+        cluster.peers[peer]["argv"][0] = str(binary)
+        cluster.restart(peer)
+    eventually(lambda: cluster.request("/v1/upgrade/activate", json.dumps({"version": 4})), "the activation")
+
+    def end(port, start):
+        listener.send(flows(10, {SRC_PORT: port, START: int(start * 1000), TOTAL: 3000, REASON: 3}, sequence=port, sent=int(time.time())))
+
+    def new_flows_count():
+        end(next(ports), time.time())
+        return listener.answer("SELECT sum(bytes) FROM t") != [[None]]
+
+    ports = itertools.count(3)
+    eventually(new_flows_count, "the changeover to pass")
+    time.sleep(5)
+    key = Path(cluster.peers[PEER]["dir"], "spool-key")
+    cluster.kill(PEER)
+    earlier = key.read_bytes()
+    cluster.restart(PEER)
+    eventually(lambda: key.read_bytes() != earlier, "the peer to save the time")
+    with cluster.while_frozen(*OTHERS):
+        cluster.kill(PEER)
+        restart_alone(cluster)
+        end(1, before)
+        end(2, time.time())
+        await_written(cluster, 2)
+        cluster.kill(PEER)
+    cluster.restart(PEER)
+    assert listener.answer("SELECT src_port, sum(bytes) FROM t WHERE src_port < 3 GROUP BY 1 ORDER BY 1") == [[1, None], [2, 3000]]

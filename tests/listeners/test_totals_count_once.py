@@ -8,7 +8,6 @@ import time
 import pytest
 
 from cluster import eventually, own_address
-from known_issues import open_bug
 from listeners.datagrams import BYTES, NOW, SRC_PORT, data, flows, message, template
 from listening import PEER, PORT, UNSAMPLED, Listener, documented, terminate
 
@@ -87,6 +86,36 @@ def test_an_exporter_that_begins_with_its_templates(cluster, first, listeners):
             records = (report(600 + 10 * n, port, ENDED if n == 9 else ACTIVE) for port in range(5))
             send(n % listeners, flows(10, *records, sequence=first + 5 * n, sent=THEN + 600 + 10 * n))
         assert sums(50) == {port: [69_000, 690] for port in range(5)}
+
+
+@pytest.mark.parametrize("version", [9, 10])
+@pytest.mark.parametrize("between", ["templates", "overtaken_templates", "unread_options", "a_lost_report", "millions_of_records"])
+@pytest.mark.parametrize("turns", ["000000", "010101", "011110"])
+def test_whatever_comes_between_its_reports(cluster, version, between, turns):
+    """Bugs 1053, 1642 and 1643. Each digit is a report to that listener. What lies between two goes to the first."""
+    number = 0
+    with two_listeners(cluster) as (send, sums):
+        for n, to in enumerate(turns, 1):
+            send(int(to), flows(version, report(60 * n, reason=ENDED if n == 6 else ACTIVE), sequence=number, sent=THEN + 60 * n))
+            templates, options = template(version, 300, report(0)), data(256, {(149, 4): 1, (41, 8): 5})
+            if between == "templates":
+                send(0, message(version, 1, templates, sequence=number + 1, sent=THEN + 60 * n + 30))
+            if between == "overtaken_templates":
+                send(0, message(version, 1, templates, sequence=max(number - 1, 0), sent=THEN + 60 * n - 1))
+            if between == "unread_options":
+                send(0, message(version, 1, options, sequence=number + 1, sent=THEN + 60 * n + 30))
+            number += {"millions_of_records": 17_000_000, "a_lost_report": 2, "unread_options": 2}.get(between, 2 if version == 9 else 1)
+        assert sums(6) == {1: [36_000, 360]}
+
+
+@pytest.mark.parametrize("version", [9, 10])
+def test_flows_of_one_packet_behind_a_balancer(cluster, version):
+    """Bug 1541. Each is reported once, at its idle timeout. The two of each port are alike in every field."""
+    with two_listeners(cluster) as (send, sums):
+        for n in range(80):
+            single = report(1, n // 2, IDLE) | {END: THEN * 1000}
+            send(n // 3 % 2, flows(version, single, sequence=n, sent=THEN + 15))
+        assert sums(80) == {port: [200, 2] for port in range(40)}
 
 
 @pytest.mark.parametrize("version", [9, 10])
@@ -178,6 +207,5 @@ def test_the_manuals_query_finds_the_wraps_of_a_total(cluster):
     assert wrapped(cluster).answer(documented("lag(")) == [[9 * 10**9 - 9 * 10**9 % 2**32]]
 
 
-@open_bug(1709)
 def test_a_total_that_has_wrapped_counts_whole(cluster):
     assert wrapped(cluster).answer("SELECT sum(bytes) FROM t") == [[9 * 10**9]]

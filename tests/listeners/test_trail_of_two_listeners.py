@@ -20,7 +20,8 @@ def figures(cluster, name):
 def test_each_listener_tells_what_a_crash_took_from_it(cluster, tcp_port, loser):
     host, table, ports = own_address(), f"syslog_{loser}{tcp_port}", {"udp": 5514, "tcp": tcp_port}
     cluster.command("sql", input=subprocess.check_output([cluster.binary, "schema", "syslog"], text=True).replace("syslog", table))
-    listeners = [{"protocol": f"syslog_{it}", "listen": f"{host}:{port}", "allow": ["127.0.0.0/8"], "table": table} for it, port in ports.items()]
+    listeners = [{"protocol": f"syslog_{it}", "listen": f"{host}:{port}", "allow": ["127.0.0.0/8"], "table": table, "spool_mib": 0}
+                 for it, port in ports.items()]
     cluster.reconfigure(PEER, listeners=listeners)
 
     def send(protocol, count):

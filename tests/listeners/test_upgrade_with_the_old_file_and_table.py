@@ -6,10 +6,9 @@ import time
 import pytest
 
 from cluster import Cluster, eventually
-from known_issues import open_bug
 from listeners.datagrams import FLOW, INTERVAL, SRC_PORT, flows
 from listeners.test_totals_across_an_upgrade import EVENT, OLD_BINARY, REASON, SENT, START, TOTAL
-from listening import PEER, PORT, UNSAMPLED, Listener
+from listening import PEER, PORT, UNSAMPLED, Listener, await_empty_spool
 
 pytestmark = pytest.mark.skipif(not OLD_BINARY, reason="SHARDCOUNT_VERSION_3 must name the binary of 80fad5c5")
 
@@ -47,9 +46,12 @@ def test_no_delta_is_lost(upgraded):
     assert rows == [[1, 1, 1000, 2, None], [2, 0, 1000, 2, None], [3, 0, None, None, 1000]]
 
 
-@open_bug(1707)
 def test_no_total_is_lost(upgraded):
-    assert upgraded.rows("SELECT max(coalesce(bytes, reported_bytes)) FROM t WHERE src_port = 9") == [[7777]]
+    """Bug 1707."""
+    sql = f"SELECT src_port, reported_as, reported_bytes, count(*) FROM {upgraded.table}_reported GROUP BY 1, 2, 3"
+    await_empty_spool(upgraded.cluster)
+    assert upgraded.cluster.rows(sql) == [[9, "final", 7777, 1]]
+    assert upgraded.rows("SELECT count(*), count(bytes), count(reported_bytes) FROM t WHERE src_port = 9") == [[1, 0, 0]]
 
 
 def test_a_listener_that_has_missed_a_revert_counts_nothing_again(start_cluster, binary):

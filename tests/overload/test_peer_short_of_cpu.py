@@ -3,12 +3,9 @@ import statistics
 
 import pytest
 
-from known_issues import open_bug
-
 ROWS, APPENDS = 100_000, 10
 
 
-@open_bug(1218, every_time=False, raises=AssertionError)
 @pytest.mark.own_cores(4)
 def test_it_costs_no_more_than_if_it_were_dead(start_cluster):
     cluster = start_cluster(flags=["--grace-seconds", 3600, "--stripe-rows", ROWS])

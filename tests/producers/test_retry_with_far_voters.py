@@ -3,13 +3,10 @@ import time
 
 import pytest
 
-from cluster import Refused
 from core_tools import attempt
-from known_issues import open_bug
 
 
-# A retry's refusal is not excused, since `attempt` gives it as a value.
-@pytest.mark.parametrize("far, dead", [pytest.param(4, 1, marks=open_bug(1662, every_time=False, raises=Refused)), (3, 1), (5, 0), (-1, 1)],
+@pytest.mark.parametrize("far, dead", [(4, 1), (3, 1), (5, 0), (-1, 1)],
                          ids=["four_far_voters", "control_three", "control_nobody_dead", "far_writer"])
 def test_a_retry_gets_the_first_reply(start_cluster, far, dead):
     cluster = start_cluster(flags=["--drag", "--grace-seconds", 900])

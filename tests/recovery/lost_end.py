@@ -1,5 +1,7 @@
 """What the tests of recovery share: a catalog that goes back to an earlier log, and the rows that this gives up."""
 import shutil
+import time
+from collections.abc import Callable, Collection, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -26,6 +28,59 @@ def cells_now(cluster: Cluster) -> list[list[int]]:
 
 def files(cluster: Cluster, peer: int, pattern: str) -> list[Path]:
     return list(Path(cluster.peers[peer]["dir"]).glob(pattern))
+
+
+def start_patient(start_cluster: Callable[..., Cluster], *flags: Any, peers: int = 18) -> Cluster:
+    cluster = start_cluster(peers=peers, flags=[*PATIENT, *flags])
+    ask(cluster, "CREATE TABLE t (ts TIMESTAMP, b INT, v INT)")
+    eventually(lambda: cluster.status()["catalog"]["robust"], "all voters")
+    return cluster
+
+
+def logged_receipts(cluster: Cluster, peer: int) -> Iterator[tuple[Path, int, int]]:
+    """The file, offset and length of each record in the peer's log that has receipts."""
+    head, version_of_receipts = 20, 64
+    for segment in files(cluster, peer, "log/*"):
+        content, marker = segment.read_bytes(), bytes.fromhex(segment.name.split("-")[1])
+        start = content.find(marker)
+        while 0 <= start < len(content) - head:
+            if content[start + head] == version_of_receipts:
+                yield segment, start, head + int.from_bytes(content[start + 8:start + 12], "little")
+            start = content.find(marker, start + 1)
+
+
+def keepers_of_receipts(cluster: Cluster) -> list[int]:
+    """Those that have synced one for a writer."""
+    return [peer for peer in range(len(cluster.peers)) if any(logged_receipts(cluster, peer))]
+
+
+def lose_receipts(cluster: Cluster, peers: Iterable[int], directories: Iterable[str] = ()) -> None:
+    """Their disks lose every receipt, and these directories too."""
+    for peer in peers:
+        for segment, start, length in list(logged_receipts(cluster, peer)):
+            with segment.open("r+b") as file:
+                file.seek(start)
+                file.write(bytes(length))
+        for directory in "receipts", *directories:
+            shutil.rmtree(Path(cluster.peers[peer]["dir"], directory), ignore_errors=True)
+
+
+def forget(cluster: Cluster, shelf: Path, work: Callable[[], object], mindful: Collection[int] = ()) -> None:
+    """Leaves all peers off. Only the logs of the `mindful` have `work`, and the power cut took every note of it that no client waited for."""
+    everyone = cluster.healthy()
+    catalogs = {peer: Path(cluster.peers[peer]["dir"], "catalog") for peer in everyone if peer not in mindful}
+    time.sleep(1)
+    with cluster.while_frozen(*everyone):
+        for peer, catalog in catalogs.items():
+            shutil.copytree(catalog, shelf / str(peer))
+    work()
+    cluster.kill(*everyone)
+    for peer in everyone:
+        for note in files(cluster, peer, "recovery/last-heard") + files(cluster, peer, "receipts/*"):
+            note.unlink()
+    for peer, catalog in catalogs.items():
+        shutil.rmtree(catalog)
+        shutil.copytree(shelf / str(peer), catalog)
 
 
 def recover_without_logs(cluster: Cluster, lost: list[int], restarted: list[int]) -> str:

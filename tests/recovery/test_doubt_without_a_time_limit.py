@@ -1,44 +1,17 @@
 """What may have been acknowledged stays until the voters vouch, however long that takes. What never was does not stay for ever."""
 import contextlib
 import http.client
-import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
 from cluster import Refused, eventually
 from installation import within
-from known_issues import open_bug
-from recovery.lost_end import PATIENT, ask, await_sealed, files, status, voters_now
+from known_issues import BugShown, open_bug, shows_the_bug
+from recovery.lost_end import ask, await_sealed, files, forget, lose_receipts, start_patient, status, voters_now
 
 BRIEF_TRASH = ["--trash-seconds", 3]
-
-
-def forget(cluster, shelf, work, mindful=()):
-    """Leaves all peers off. Only the logs of the `mindful` have `work`, and the power cut took every other note of it."""
-    everyone, directory = cluster.healthy(), lambda peer, name: Path(cluster.peers[peer]["dir"], name)
-    forgetful = [peer for peer in everyone if peer not in mindful]
-    time.sleep(1)
-    with cluster.while_frozen(*everyone):
-        for peer in forgetful:
-            shutil.copytree(directory(peer, "catalog"), shelf / str(peer))
-    work()
-    cluster.kill(*everyone)
-    for peer in everyone:
-        for note in files(cluster, peer, "recovery/last-heard") + files(cluster, peer, "receipts/*"):
-            note.unlink()
-    for peer in forgetful:
-        shutil.rmtree(directory(peer, "catalog"))
-        shutil.copytree(shelf / str(peer), directory(peer, "catalog"))
-
-
-def start(start_cluster, *flags, peers=18):
-    cluster = start_cluster(peers=peers, flags=[*PATIENT, *flags])
-    ask(cluster, "CREATE TABLE t (ts TIMESTAMP, b INT, v INT)")
-    eventually(lambda: cluster.status()["catalog"]["robust"], "all voters")
-    return cluster
 
 
 def rows_in_trash(cluster):
@@ -50,7 +23,7 @@ def alarm(cluster):
 
 
 def test_pieces_outlast_the_absence_of_the_only_voters_that_remember_them(start_cluster, tmp_path):
-    cluster = start(start_cluster, *BRIEF_TRASH, peers=22)
+    cluster = start_patient(start_cluster, *BRIEF_TRASH, peers=22)
     mindful = voters_now(cluster)[:4]
 
     def append():
@@ -59,6 +32,7 @@ def test_pieces_outlast_the_absence_of_the_only_voters_that_remember_them(start_
         time.sleep(1)
 
     forget(cluster, tmp_path, append, mindful)
+    lose_receipts(cluster, cluster.dead)
     cluster.restart(*cluster.dead - set(mindful), wait=False)
     within(40, lambda: cluster.ask("CREATE TABLE IF NOT EXISTS u (a INT, b INT)", timeout_ms=3000))
     time.sleep(20)
@@ -71,15 +45,15 @@ def test_pieces_outlast_the_absence_of_the_only_voters_that_remember_them(start_
 
 
 def test_a_sealed_stripe_raises_the_alarm_though_nothing_else_remembers_it(start_cluster, tmp_path):
-    cluster = start(start_cluster, "--stripe-rows", 10)
+    cluster = start_patient(start_cluster, "--stripe-rows", 10)
     forget(cluster, tmp_path, lambda: (cluster.deliver("t", "b,v\n" + "1,1\n" * 10), await_sealed(cluster)))
+    lose_receipts(cluster, cluster.dead)
     cluster.restart(*cluster.dead)
     assert within(40, lambda: alarm(cluster) and rows_in_trash(cluster) == 10)
 
 
-@open_bug(1020)
 def test_an_append_of_which_nothing_but_its_pieces_is_left_goes_to_the_trash(start_cluster, tmp_path):
-    cluster = start(start_cluster)
+    cluster = start_patient(start_cluster)
     forget(cluster, tmp_path, lambda: cluster.deliver("t", "b,v\n1,1\n"))
     cluster.restart(*cluster.dead)
     assert within(15, lambda: rows_in_trash(cluster) == 1)
@@ -110,7 +84,7 @@ def with_pieces(cluster):
 
 @pytest.mark.parametrize("end", ["the_voter_returns", "it_is_removed", "the_table_is_purged", "the_rows_expire"])
 def test_pieces_that_never_committed_go_in_the_end(start_cluster, end):
-    cluster = start(start_cluster, *BRIEF_TRASH, "--expiry-seconds", 1, peers=16)
+    cluster = start_patient(start_cluster, *BRIEF_TRASH, "--expiry-seconds", 1, peers=16)
     absent = voters_now(cluster)[-1]
     cut_appends_short(cluster)
     cluster.restart(*cluster.dead - {absent}, wait=False)
@@ -133,12 +107,13 @@ def test_pieces_that_never_committed_go_in_the_end(start_cluster, end):
     assert not alarm(cluster)
 
 
-@open_bug(1765)
+@open_bug(1765, raises=BugShown)
 def test_a_drain_ends_beside_a_dead_voter(start_cluster):
-    cluster = start(start_cluster, peers=16)
+    cluster = start_patient(start_cluster, peers=16)
     absent = voters_now(cluster)[-1]
     cut_appends_short(cluster, holders=11)
     cluster.restart(*cluster.dead - {absent}, wait=False)
     ask(cluster, "CREATE TABLE IF NOT EXISTS u (a INT, b INT)")
     leaver = with_pieces(cluster)[0]
-    assert within(30, lambda: not any(cluster.request(f"/v1/peers/p{leaver}/drain", "").values()))
+    with shows_the_bug():
+        assert within(30, lambda: not any(cluster.request(f"/v1/peers/p{leaver}/drain", "").values()))

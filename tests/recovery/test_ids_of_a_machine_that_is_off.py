@@ -1,4 +1,4 @@
-"""After a cluster of `host` is restored from backups, a new machine does not get the ids of one that is off."""
+"""After a cluster of `host` is restored from backups, a new machine does not get the ids of one that is off, or of a living one."""
 import contextlib
 import json
 import os
@@ -10,14 +10,15 @@ import pytest
 
 from cluster import eventually, own_address, program
 from installation import install  # noqa: F401
-from known_issues import open_bug
+from known_issues import BugShown, open_bug, shows_the_bug
 
 SECRET = "0123456789abcdef" * 2
 
 
+@pytest.mark.parametrize("is_off", [True, False], ids=["off", "living"])
 @pytest.mark.parametrize("with_config", [pytest.param(True, id="whole-directories"),
                                          pytest.param(False, id="control-only-the-peers-dirs")])
-def test_no_two_machines_have_one_id(binary, tmp_path, with_config):
+def test_no_two_machines_have_one_id(binary, tmp_path, with_config, is_off):
     addresses, running = [own_address() for _ in range(6)], {}
     home = lambda machine: tmp_path / f"m{machine}"
     ids = lambda machine: {peer["id"] for peer in json.loads((home(machine) / "cluster.json").read_text())["peers"]}
@@ -51,13 +52,13 @@ def test_no_two_machines_have_one_id(binary, tmp_path, with_config):
             (tmp_path / f"copy{number}").rename(folder)
         for folder in home(4).glob("p*"):
             shutil.rmtree(folder)
-        start(0, 1, 2, 3)  # The later machine is still off.
+        start(0, 1, 2, 3, *() if is_off else [4])
         start(5)
 
         assert not ids(4) & ids(5)
 
 
-@open_bug(1084)
+@open_bug(1084, raises=BugShown)
 def test_invite_gives_no_id_again_after_its_directory_was_restored_too(install, tmp_path):
     cluster = install(1, 14)
     issued = cluster.directory / "config/issued.json"
@@ -74,4 +75,6 @@ def test_invite_gives_no_id_again_after_its_directory_was_restored_too(install, 
     for part, copy in copies.items():
         shutil.rmtree(part)
         shutil.copytree(copy, part)
-    assert invite() != forgotten
+    issued_again = invite()
+    with shows_the_bug():
+        assert issued_again != forgotten

@@ -41,7 +41,7 @@ def crash_in_recover(start_cluster, tmp_path, crashes):
     return cluster
 
 
-@pytest.mark.parametrize("crashes", ["with_its_new_log", pytest.param("with_its_claim", marks=open_bug(334, every_time=False, raises=AssertionError)),
+@pytest.mark.parametrize("crashes", ["with_its_new_log", pytest.param("with_its_claim", marks=open_bug(334, raises=AssertionError)),
                                      "with_its_new_log_into_a_blackout", "with_its_new_log_while_the_others_pause", "control_after_the_command"])
 def test_the_restored_cluster_keeps_its_rows(start_cluster, tmp_path, crashes):
     check_that_rows_are_kept(start_cluster, tmp_path, crashes, is_declared=False)

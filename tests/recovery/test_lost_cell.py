@@ -39,7 +39,6 @@ def test_rows_on_thirteen_running_peers_reach_the_trash(lost_cell, emptied):
     cluster, end = lost_cell
     cluster.kill(*NEWCOMERS)
     end.recover()
-    # Not the writer's disk, which may have the only receipt. Without that the rows are uncertain: see test_uncertain_rows.py.
     cluster.restart(NEWCOMERS[-1], empty=emptied)
     cluster.restart(*NEWCOMERS[:-1])
     if emptied:

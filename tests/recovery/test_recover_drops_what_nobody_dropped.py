@@ -4,7 +4,7 @@ import time
 import pytest
 
 from cluster import eventually
-from known_issues import open_bug
+from known_issues import BugShown, open_bug, shows_the_bug
 from operator_tools import outcome, replace
 from recovery.lost_end import PATIENT, LostEnd, ask, await_sealed, files, given_up, status
 
@@ -25,7 +25,7 @@ def test_a_replaced_lookup_table_keeps_its_views(start_cluster, how):
     assert ["names"] in outcome(cluster, "SELECT table_name FROM information_schema.tables")
 
 
-@open_bug(1085, every_time=False)
+@open_bug(1085, raises=BugShown)
 def test_its_purged_version_leaves_no_unreadable_stripe(start_cluster):
     cluster = start_cluster(flags=PATIENT)
     ask(cluster, "CREATE LOOKUP TABLE sites (k INT, name VARCHAR)")
@@ -37,4 +37,5 @@ def test_its_purged_version_leaves_no_unreadable_stripe(start_cluster):
     ask(cluster, "PURGE TRASH")
     eventually(lambda: not any(file.exists() for file in old), "its fragments to go")
     end.recover()
-    assert status(cluster)["stripes"]["unreadable"] == 0
+    with shows_the_bug():
+        assert status(cluster)["stripes"]["unreadable"] == 0

@@ -1,5 +1,6 @@
 """`shardcount restore`: the numbers after it, what it refuses, and the peers that it did not reach."""
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -13,6 +14,7 @@ from recovery.lost_end import PATIENT, LostEnd, ask, voters_now
 from recovery.restoring import above_all, declare, file_of, incarnation_file, run_restore
 
 ALL, COUNT, ROW = range(14), "SELECT count(*) FROM t", "a,b\n1,1\n"
+OWNER_BYTES = 24
 
 
 @pytest.fixture
@@ -98,6 +100,49 @@ def test_no_snapshot_just_after_copies_of_running_peers_gets_a_second_answer(sta
     for _ in range(60):
         cluster.deliver("t", ROW)
     numbers = range(abandoned[0], abandoned[-1] + 1)
+    assert [outcome(cluster, COUNT, snapshot=it) for it in numbers] == ["unknown_snapshot"] * len(numbers)
+
+
+def logged_entries(cluster, peer):
+    """Each entry's record in the peer's log of the catalog, by its place."""
+    rest, entries = Path(cluster.peers[peer]["dir"], "catalog/log").read_bytes()[OWNER_BYTES:], {}
+    while rest:
+        length = 12 + int.from_bytes(rest[:4], "little")
+        record, rest = rest[:length], rest[length:]
+        if found := re.match(rb"\x01(?:[\x80-\xff]*[\x00-\x7f]){2}([\x80-\xff]*[\x00-\x7f])", record[12:]):
+            entries[sum((byte & 127) << 7 * at for at, byte in enumerate(found[1]))] = record
+    return entries
+
+
+def test_a_power_cut_between_the_first_leaders_empty_entry_and_its_leap(start_cluster, backup):
+    """The copies are put back a second time, and their logs get just the first entry that the first restore wrote."""
+    cluster = start_cluster(flags=PATIENT)
+    ask(cluster, "CREATE TABLE t (a INT, b INT)")
+    kept = cluster.deliver("t", ROW)["snapshot"]
+    voters = voters_now(cluster)
+    with cluster.while_frozen(*ALL):
+        copy_out(cluster, backup, ALL)
+    abandoned = [cluster.deliver("t", ROW)["snapshot"] for _ in range(5)]
+
+    def restore():
+        cluster.kill(*ALL)
+        put_back(cluster, backup, ALL)
+        declare(cluster, ALL, abandoned[-1] + 1)
+
+    restore()
+    ends = {peer: max(logged_entries(cluster, peer)) for peer in voters}
+    end = sorted(ends.values())[-5]
+    cluster.restart(*ALL)
+    assert counts(cluster) == {1}
+    empty = logged_entries(cluster, voters[0])[end + 1]
+    assert len(empty) < 20 and empty.endswith(b"\0")
+    restore()
+    for peer in (peer for peer in voters if ends[peer] == end):
+        with Path(cluster.peers[peer]["dir"], "catalog/log").open("ab") as log:
+            log.write(empty)
+    cluster.restart(*ALL)
+    assert counts(cluster) == {1} and outcome(cluster, COUNT, snapshot=kept) == [[1]]
+    numbers = range(end + 1, abandoned[-1] + 1)
     assert [outcome(cluster, COUNT, snapshot=it) for it in numbers] == ["unknown_snapshot"] * len(numbers)
 
 

@@ -26,8 +26,7 @@ def test_given_up_rows_on_peers_that_joined_in_the_lost_end_outlast_the_search(s
     end = LostEnd(cluster)
     cluster.restart(*newcomers, empty=True)
     drain(cluster, end.voters[8:])
-    # The writer may have the only receipt, and no search can wait for a peer that it does not know of.
-    cluster.deliver("t", "a\n" + "1\n" * 7, peer=end.voters[0])
+    cluster.deliver("t", "a\n" + "1\n" * 7)
     assert all(files(cluster, peer, "log/*") for peer in newcomers)
     cluster.kill(*newcomers)
     end.recover(blackout=True)

@@ -7,7 +7,7 @@ import pytest
 
 from cluster import PATIENCE, eventually, own_address, program
 from installation import within
-from known_issues import open_bug
+from known_issues import BugShown, open_bug, shows_the_bug
 from operator_tools import copy_out, put_back
 from recovery.lost_end import PATIENT, files
 from recovery.restoring import above_all, declare, incarnation_file, trial_of
@@ -125,7 +125,7 @@ def test_an_earlier_trial_does_not_follow_a_real_restore(live_and_trial, tmp_pat
     assert counts(cluster) == {1}
 
 
-@open_bug(1300)
+@open_bug(1300, raises=BugShown)
 def test_a_copy_does_not_end_a_peer_that_was_paused_as_it_started(start_cluster, tmp_path):
     cluster = start_cluster()
     cluster.freeze(5)
@@ -134,4 +134,5 @@ def test_a_copy_does_not_end_a_peer_that_was_paused_as_it_started(start_cluster,
         within(20, copy.poll)
         cluster.thaw(5)
         eventually(lambda: copy.poll() or not cluster.listens(5), "one to end")
-        assert cluster.listens(5)
+        with shows_the_bug():
+            assert cluster.listens(5)

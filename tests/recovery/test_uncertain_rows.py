@@ -1,7 +1,5 @@
 """The given-up rows have only appends that were committed. What nobody can tell is kept apart, and no acknowledged row is lost."""
-import shutil
 import time
-from pathlib import Path
 
 import pytest
 
@@ -11,12 +9,11 @@ from recovery.lost_end import (
     LostEnd,
     ask,
     await_sealed,
-    await_search,
     by_every_route,
-    cells_now,
     files,
     given_up,
-    recover_without_logs,
+    keepers_of_receipts,
+    lose_receipts,
     status,
     uncertain,
 )
@@ -40,20 +37,6 @@ def restore_uncertain(cluster):
     return census(cluster, "apart")
 
 
-def deliver_with_own_receipt(cluster, writer):
-    """On a crowded machine the answer may rest on a member's copy, which these tests take away."""
-    noted = lambda: sum(file.stat().st_size for file in files(cluster, writer, "receipts/*"))
-    before = noted()
-    cluster.deliver("t", "a,b\n1,1\n", peer=writer)
-    eventually(lambda: noted() > before, "the writer's receipt")
-
-
-def lose_receipts(cluster, peers, directories=("receipts",)):
-    for peer in peers:
-        for directory in directories:
-            shutil.rmtree(Path(cluster.peers[peer]["dir"], directory), ignore_errors=True)
-
-
 @pytest.mark.parametrize("blackout", [False, True], ids=["voters_restart", "all_restart"])
 def test_an_append_that_was_never_committed_is_kept_apart(start_cluster, blackout):
     cluster, end = begin(start_cluster)
@@ -72,7 +55,7 @@ def test_an_append_that_was_never_committed_is_kept_apart(start_cluster, blackou
     assert census(cluster, "t") == [[0, 1]]
 
 
-def test_an_acknowledged_append_whose_receipts_the_power_took_is_kept_apart_until_it_is_purged(start_cluster):
+def test_an_acknowledged_append_whose_receipts_are_all_lost_is_kept_apart_until_it_is_purged(start_cluster):
     cluster, end = begin(start_cluster, "--trash-seconds", 2)
     cluster.deliver("t", "a,b\n1,1\n")
     end.stop(blackout=True)
@@ -86,76 +69,31 @@ def test_an_acknowledged_append_whose_receipts_the_power_took_is_kept_apart_unti
     assert status(cluster)["trash"] == []
 
 
-@pytest.mark.parametrize("keeper", ["the_writer", "one_member"])
-def test_one_receipt_is_enough(start_cluster, keeper):
+@pytest.mark.parametrize("keeper_heard_from", ["the_writer", "the_feed"])
+def test_one_receipt_is_enough(start_cluster, keeper_heard_from):
     cluster, end = begin(start_cluster)
-    writer, member = end.others[0], end.voters[-1]
-    deliver_with_own_receipt(cluster, writer)
-    time.sleep(2 * (keeper == "one_member"))
+    cluster.deliver("t", "a,b\n1,1\n")
+    time.sleep(2 * (keeper_heard_from == "the_feed"))
     end.stop(blackout=True)
-    lose_receipts(cluster, set(range(14)) - {writer if keeper == "the_writer" else member})
+    asked = keepers_of_receipts(cluster)
+    keeper = asked[0] if keeper_heard_from == "the_writer" else min(range(14), key=lambda peer: peer in asked)
+    lose_receipts(cluster, set(range(14)) - {keeper})
+    for note in files(cluster, keeper, "receipts/*") * (keeper_heard_from == "the_writer"):
+        note.unlink()
     end.resume()
     assert (given_up(cluster), uncertain(cluster)) == ([("t", 1)], [])
 
 
-@pytest.mark.parametrize("writer_is", ["late", "emptied", "gone"])
-def test_an_append_waits_for_the_peer_that_may_have_its_only_receipt(start_cluster, writer_is):
+def test_an_acknowledged_append_needs_neither_its_writer_nor_the_feed(start_cluster):
     cluster, end = begin(start_cluster, peers=15)
     writer = end.others[0]
-    deliver_with_own_receipt(cluster, writer)
-    end.stop(blackout=True)
-    lose_receipts(cluster, set(range(15)) - {writer})
-    end.stopped.remove(writer)
-    end.resume()
-    ask(cluster, "PURGE TRASH")
-    assert (status(cluster)["trash"], status(cluster)["salvage"]["unreadable_rows"]) == ([], 1)
-
-    if writer_is == "gone":
-        eventually(lambda: cluster.request(f"/v1/peers/p{writer}/drain", ""), "the order")
-    else:
-        cluster.restart(writer, empty=writer_is == "emptied")
-    await_search(cluster)
-    found = given_up(cluster), [entry["rows"] for entry in uncertain(cluster)]
-    assert found == (([("t", 1)], []) if writer_is == "late" else ([], [1]))
-
-
-def test_the_only_receipt_may_be_in_another_cell(start_cluster):
-    """The writer changes its cell in the lost end, is put back by the recovery, and starts late."""
-    cluster = start_cluster(peers=30, flags=[*PATIENT, "--cell-size", 15])
-    ask(cluster, "CREATE TABLE t (a INT, b INT)")
-    end = LostEnd(cluster)
-    other, writer = (next(peer for peer in cell if peer in end.others) for cell in cells_now(cluster))
-    for peer in writer, other:
-        cluster.command("remove", f"p{peer}")
-        cluster.kill(peer)
-    for peer in writer, other:
-        cluster.restart(peer, empty=True)
-    assert writer in cells_now(cluster)[0]
-    deliver_with_own_receipt(cluster, writer)
-    end.stop(blackout=True)
-    lose_receipts(cluster, set(range(30)) - {writer})
-    for file, content in end.logs.items():
-        file.write_bytes(content)
-    recover_without_logs(cluster, end.stopped[4:], [peer for peer in end.stopped if peer != writer])
-    eventually(lambda: (now := cluster.status())["trash"] or now["salvage"] and now["salvage"]["unreadable_rows"], "the search")
-    assert status(cluster)["trash"] == []
-    cluster.restart(writer)
-    await_search(cluster)
-    assert (given_up(cluster), uncertain(cluster)) == ([("t", 1)], [])
-
-
-def test_a_member_writes_the_receipt_of_a_writer_that_cannot(start_cluster):
-    cluster, end = begin(start_cluster)
-    (writer,) = end.others
-    cluster.kill(writer)
-    lose_receipts(cluster, [writer])
-    (obstacle := Path(cluster.peers[writer]["dir"], "receipts")).touch()
-    cluster.restart(writer)
     cluster.deliver("t", "a,b\n1,1\n", peer=writer)
     end.stop(blackout=True)
-    obstacle.unlink()
+    for note in cluster.directory.glob("*/receipts/*"):
+        note.unlink()
+    end.stopped.remove(writer)
     end.resume()
-    assert (given_up(cluster), uncertain(cluster)) == ([("t", 1)], [])
+    assert (given_up(cluster), uncertain(cluster), status(cluster)["salvage"]["unreadable_rows"]) == ([("t", 1)], [], 0)
 
 
 def test_pieces_from_before_there_were_receipts_are_given_up_rows(start_cluster):
@@ -163,7 +101,7 @@ def test_pieces_from_before_there_were_receipts_are_given_up_rows(start_cluster)
     cluster, end = begin(start_cluster)
     cluster.deliver("t", "a,b\n1,1\n")
     end.stop(blackout=True)
-    lose_receipts(cluster, range(14), ["receipts", "receipted"])
+    lose_receipts(cluster, range(14), ["receipted"])
     end.resume()
     assert (given_up(cluster), uncertain(cluster)) == ([("t", 1)], [])
 
@@ -173,7 +111,7 @@ def test_one_of_those_that_looks_like_a_retry_is_kept_apart(start_cluster):
     leave_unanswered(cluster, end, "/v1/tables/t/rows?producer=p&sequence=1", "a,b\n1,1\n", CSV)
     eventually(lambda: cluster.append("t", "a,b\n1,1\n", producer="p", sequence=1), "a reply")
     end.stop(blackout=True)
-    lose_receipts(cluster, range(14), ["receipts", "receipted"])
+    lose_receipts(cluster, range(14), ["receipted"])
     end.resume()
     assert given_up(cluster) == [("t", 1)]
     # A writer may make several attempts, and each could have been an append of its own.
@@ -185,8 +123,9 @@ def test_uncertain_rows_stay_apart_when_a_second_recovery_gives_up_the_first_sea
     cluster, end = begin(start_cluster)
     ask(cluster, "ALTER TABLE t ADD COLUMN IF NOT EXISTS c INT")
     eventually(lambda: cluster.ask("SELECT count(c) FROM t", peer=end.others[0]), "the writer to catch up")
-    leave_unanswered(cluster, end, "/v1/tables/t/rows", "a,b\n1,1\n", CSV)
+    # The new column has sealed all earlier pieces. This one keeps the logs, which members would rightly delete with the unanswered piece.
     cluster.deliver("t", "a,b\n2,2\n")
+    leave_unanswered(cluster, end, "/v1/tables/t/rows", "a,b\n1,1\n", CSV)
     end.stop(blackout=True)
     # Without the definitions the first search takes nothing, until the second lost end has begun.
     notes = {note: note.read_bytes() for peer in range(14) for note in files(cluster, peer, "definitions/*")}
@@ -202,7 +141,8 @@ def test_uncertain_rows_stay_apart_when_a_second_recovery_gives_up_the_first_sea
     eventually(lambda: uncertain(cluster), "the first search")
     await_sealed(cluster)
     second.stop(blackout=True)
-    lose_receipts(cluster, range(14), ["log", "spent"] * is_tidied)
+    for file in [*cluster.directory.glob("*/log/*"), *cluster.directory.glob("*/spent/*")] * is_tidied:
+        file.unlink()
     second.resume()
     assert given_up(cluster) == [("t", 1)]
     assert restore_uncertain(cluster) == [[1, 1]]

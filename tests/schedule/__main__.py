@@ -1,4 +1,4 @@
-"""python -m schedule all | rust | black-box [PYTEST'S ARGUMENTS] | record, with tests/ on PYTHONPATH. tests/run calls it."""
+"""python -m schedule all | quick | rust | black-box [PYTEST'S ARGUMENTS] | record, with tests/ on PYTHONPATH. tests/run calls it."""
 import os
 import shutil
 import sys
@@ -13,15 +13,26 @@ from . import jobs, pool, record
 from .budget import Budget, Need
 
 # The part of the cores that the jobs may keep busy on average. journal/quick-ci.md has the measurements.
-LOAD = float(os.environ.get("TEST_LOAD", 0.6))
+LOAD = float(os.environ.get("TEST_LOAD", 0.5))
 LAST_COSTS = jobs.ROOT / "target/costs.tsv"
 LOG_LINES = 300
+QUICK = jobs.TESTS / "quick.txt"
+# The quick tier has the binaries of Rust tests that took at most this.
+QUICK_CPU_SECONDS = 15
+
+
+def select(suite: str, arguments: list[str], recorded: dict[str, record.Cost], scratch: Path) -> list[jobs.Job]:
+    if suite == "quick":
+        files = [line for line in QUICK.read_text().splitlines() if not line.startswith("#")]
+        cheap = [job for job in jobs.rust() if recorded.get(job.name, record.UNKNOWN).cpu_seconds <= QUICK_CPU_SECONDS]
+        return cheap + jobs.black_box(files, scratch)
+    return (jobs.rust() if suite != "black-box" else []) + (jobs.black_box(arguments, scratch) if suite != "rust" else [])
 
 
 def run(suite: str, arguments: list[str]) -> bool:
     scratch, began = Path(tempfile.mkdtemp(prefix="tests-")), time.monotonic()
-    todo = (jobs.rust() if suite != "black-box" else []) + (jobs.black_box(arguments, scratch) if suite != "rust" else [])
     recorded = record.read(record.FILE)
+    todo = select(suite, arguments, recorded, scratch)
     needs = {job.name: Need(recorded.get(job.name, record.UNKNOWN), job.own_cores, job.background) for job in todo}
     todo.sort(key=lambda job: -needs[job.name].cost.seconds)
     budget = Budget(os.sched_getaffinity(0), LOAD, (psutil.virtual_memory().available >> 20) // 2, needs)
@@ -70,7 +81,7 @@ if __name__ == "__main__":
     match sys.argv[1:]:
         case ["record"]:
             refresh_record()
-        case [("all" | "rust" | "black-box") as suite, *arguments]:
+        case [("all" | "quick" | "rust" | "black-box") as suite, *arguments]:
             sys.exit(0 if run(suite, arguments) else 1)
         case _:
             sys.exit(__doc__)

@@ -10,7 +10,8 @@ from installation import Installation
 
 MINUTE, DAY = 60_000, 86_400_000
 DEFAULTS = {"grace_ms": 15 * MINUTE, "slow_ms": 5 * MINUTE, "stripe_age_ms": 30 * MINUTE, "loose_stripes": 256, "trash_ms": DAY, "scrub_ms": DAY,
-            "expiry_delay_ms": 30_000, "stash_mib": 1024, "repair_mib_s": 8, "post_from_appends_s": 15, "linger_ms": 5 * MINUTE}
+            "expiry_delay_ms": 30_000, "stash_mib": 1024, "repair_mib_s": 8, "post_from_appends_s": 15, "linger_ms": 5 * MINUTE,
+            "mirrors": 1, "mirror_days": 35}
 
 
 def complaint(*argv):

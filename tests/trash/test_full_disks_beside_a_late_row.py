@@ -6,7 +6,7 @@ import pytest
 
 from cluster import Refused, eventually
 from installation import within
-from known_issues import open_bug
+from known_issues import BugShown, open_bug, shows_the_bug
 from recovery.lost_end import PATIENT, LostEnd, ask, status
 from trash.trash_helpers import in_trash, keep
 
@@ -58,7 +58,7 @@ def test_and_one_that_arrived_so_while_expiry_was_held(start_cluster):
     assert ask(cluster, "SELECT count(*) FROM late")["rows"] == [[1]]
 
 
-@pytest.mark.parametrize("late", [False, pytest.param(True, marks=open_bug(1214))], ids=["control", "one_late_row"])
+@pytest.mark.parametrize("late", [False, pytest.param(True, marks=open_bug(1214, raises=BugShown))], ids=["control", "one_late_row"])
 def test_full_disks_purge_aged_rows_beside_a_late_one(start_cluster, late):
     cluster = start_cluster(flags=["--disk-mib", 72, "--trash-seconds", 86_400, "--expiry-seconds", 1, "--stripe-rows", 5000])
     ask(cluster, "CREATE TABLE t (ts TIMESTAMP, a VARCHAR, b VARCHAR)")
@@ -76,4 +76,5 @@ def test_full_disks_purge_aged_rows_beside_a_late_one(start_cluster, late):
         add_filler(cluster)
         return sum(entry["rows"] for entry in in_trash(cluster, "t")) < 100
 
-    assert within(60, fill), str((status(cluster)["trash"], status(cluster)["peers"]["full"]))
+    with shows_the_bug():
+        assert within(60, fill), str((status(cluster)["trash"], status(cluster)["peers"]["full"]))

@@ -1,20 +1,17 @@
 """A lost end that begins under version 3, whose binary `SHARDCOUNT_VERSION_3` names, and in which version 4 is finalized."""
 import json
-import os
-
-import pytest
 
 from cluster import CSV, Cluster, eventually
 from recovery.lost_end import PATIENT, LostEnd, ask
 from recovery.test_retry_across_a_new_column import leave_unanswered
 from recovery.test_uncertain_rows import census, restore_uncertain
-from versions.test_undated_requests_during_an_upgrade import upgrade
+from versions.upgrading import OLD_BINARY, needs_old_binary, upgrade
 
-pytestmark = pytest.mark.skipif("SHARDCOUNT_VERSION_3" not in os.environ, reason="it needs the binary of 80fad5c5")
+pytestmark = needs_old_binary
 
 
 def test_the_appends_of_both_versions_are_given_up_and_an_unanswered_one_is_kept_apart(binary, tmp_path):
-    with Cluster(os.environ["SHARDCOUNT_VERSION_3"], tmp_path / "cluster", flags=PATIENT) as cluster:
+    with Cluster(OLD_BINARY, tmp_path / "cluster", flags=PATIENT) as cluster:
         ask(cluster, "CREATE TABLE t (a INT, b INT)")
         cluster.deliver("t", "a,b\n0,0\n")
         upgrade(cluster, binary, range(14))

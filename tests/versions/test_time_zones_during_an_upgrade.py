@@ -1,13 +1,11 @@
 """Time zones at each stage of an upgrade from version 3, whose binary `SHARDCOUNT_VERSION_3` names."""
 import json
-import os
-
-import pytest
 
 from analyst import log_in
 from cluster import Cluster, eventually, refused
+from versions.upgrading import OLD_BINARY, needs_old_binary, upgrade
 
-pytestmark = pytest.mark.skipif("SHARDCOUNT_VERSION_3" not in os.environ, reason="it needs the binary of 80fad5c5")
+pytestmark = needs_old_binary
 DAYS = "SELECT ts::TIMESTAMPTZ::DATE AS day, count(*) AS n FROM t GROUP BY 1"
 LATEST = "CREATE OR REPLACE VIEW latest AS SELECT max(ts) AT TIME ZONE 'UTC' AS at FROM t"
 INSERT = "INSERT INTO counts PRODUCER 'p' SEQUENCE 1 SELECT count(*) FROM counts"
@@ -19,17 +17,9 @@ def in_tokyo(cluster, sql):
     return cluster.ask_with({"sql": sql, "time_zone": "Asia/Tokyo"}, peer=0)
 
 
-def upgrade(cluster, binary, peers):
-    for peer in peers:
-        cluster.kill(peer)
-        cluster.peers[peer]["argv"][0] = str(binary)
-        cluster.restart(peer)
-    eventually(lambda: cluster.status()["catalog"]["complete"], "all voters")
-
-
 def test_old_peers_serve_a_local_day_and_what_they_stored_stays_in_utc(binary, tmp_path):
     local_days = [["2027-01-04", 15 * 60], ["2027-01-05", 9 * 60]]
-    with Cluster(os.environ["SHARDCOUNT_VERSION_3"], tmp_path / "cluster") as cluster:
+    with Cluster(OLD_BINARY, tmp_path / "cluster") as cluster:
         for sql in "CREATE TABLE t (ts TIMESTAMP, n INT)", "CREATE LOOKUP TABLE counts (n BIGINT)", f"CREATE VIEW utc_days AS {DAYS}", LATEST:
             cluster.ask(sql)
         cluster.deliver("t", "ts\n" + "".join(f"2027-01-04 {hour:02}:{minute:02}\n" for hour in range(24) for minute in range(60)))
@@ -54,7 +44,7 @@ def test_old_peers_serve_a_local_day_and_what_they_stored_stays_in_utc(binary, t
 def test_an_insert_that_reads_its_zone_is_stored_once_whichever_version_gets_its_retry(binary, tmp_path, monkeypatch):
     """Bug 1844. JDBC gives its zone at login, which version 3 passed over."""
     monkeypatch.setenv("PGTZ", "Asia/Tokyo")
-    with Cluster(os.environ["SHARDCOUNT_VERSION_3"], tmp_path / "cluster") as cluster:
+    with Cluster(OLD_BINARY, tmp_path / "cluster") as cluster:
         def insert(producer, *peers):
             for peer in peers:
                 with log_in(cluster, peer=peer) as session:

@@ -1,14 +1,12 @@
 """Requests without a date at each stage of an upgrade from version 3, whose binary `SHARDCOUNT_VERSION_3` names."""
 import json
-import os
 import time
-
-import pytest
 
 from cluster import Cluster, eventually, refused
 from trash.trash_helpers import count, create, in_trash
+from versions.upgrading import OLD_BINARY, needs_old_binary, upgrade
 
-pytestmark = pytest.mark.skipif("SHARDCOUNT_VERSION_3" not in os.environ, reason="it needs the binary of 80fad5c5")
+pytestmark = needs_old_binary
 PERIOD = 2
 
 
@@ -20,14 +18,6 @@ def keep(table, days):
     return f"ALTER TABLE {table} SET (retention = '{days} days')"
 
 
-def upgrade(cluster, binary, peers):
-    for peer in peers:
-        cluster.kill(peer)
-        cluster.peers[peer]["argv"][0] = str(binary)
-        cluster.restart(peer)
-    eventually(lambda: cluster.status()["catalog"]["complete"], "all voters")
-
-
 def remake(cluster, table):
     create(cluster, table)
     cluster.append(table, "v\n1\n", producer="p", sequence=3)
@@ -36,7 +26,7 @@ def remake(cluster, table):
 
 
 def test_no_stage_is_less_safe_than_version_3_and_the_last_old_binary_ends_its_dangers(binary, tmp_path):
-    with Cluster(os.environ["SHARDCOUNT_VERSION_3"], tmp_path / "cluster", flags=["--trash-seconds", PERIOD, "--expiry-seconds", 1]) as cluster:
+    with Cluster(OLD_BINARY, tmp_path / "cluster", flags=["--trash-seconds", PERIOD, "--expiry-seconds", 1]) as cluster:
         upgrade(cluster, binary, range(7))
         remake(cluster, "mixed")
         assert [refused(send, cluster, sql).code for sql in ("DROP TABLE mixed", keep("mixed", 20))] == ["overloaded"] * 2

@@ -6,7 +6,7 @@ from cluster import eventually
 from known_issues import open_bug
 
 MEMORY_MIB, PEERS = 64, 28
-STRIPES = 10_000_000  # a quarter of Larchmont's in a year and a half
+STRIPES = 10_000_000  # a quarter of Larchmont's in nine years
 
 
 @open_bug(1089, every_time=False)

@@ -113,7 +113,25 @@ def superset(url: str) -> Steps:
     return printed_steps(os.environ.get("SUPERSET_PYTHON", sys.executable), HERE / "sql_lab.py", url, QUERY)
 
 
-CLIENTS: dict[str, Callable[[str], Steps]] = {client.__name__: client for client in [psql, jdbc, odbc, polars, adbc, duckdb, superset]}
+def pg8000(url: str) -> Steps:
+    at = urlsplit(url)
+    cursor = import_module("pg8000.dbapi").connect(at.username, at.hostname, at.path[1:], at.port, at.password).cursor()
+
+    def rows(sql: str, *parameters: object) -> Any:
+        cursor.execute(sql, parameters)
+        return cursor.fetchall()
+    yield "tables", partial(rows, "SELECT tablename FROM pg_tables WHERE schemaname = %s ORDER BY 1", "public")
+    yield "query", partial(rows, QUERY)
+    yield "parameter", partial(rows, "SELECT app, count(*) FROM flows WHERE port > %s GROUP BY 1 ORDER BY 1", 7)
+
+
+def sequelize(url: str) -> Steps:
+    return printed_steps("node", HERE / "models.cjs", url)
+
+
+CLIENTS: dict[str, Callable[[str], Steps]] = {
+    client.__name__: client for client in [psql, jdbc, odbc, polars, adbc, duckdb, superset, pg8000, sequelize]
+}
 
 
 def outcomes(client: Callable[[str], Steps], url: str) -> dict[str, Any]:

@@ -26,7 +26,7 @@ def unpack(n: Nemesis, kept: int, is_emptied: bool, after: int) -> None:
 
     with n.run.quiet():
         n.kill(n.everyone())
-        n.run.history.operation("order", perform, recovers=True, restores=True)
+        n.run.history.operation("order", perform, recovers=True, restores=True, leaves_later_files=not is_emptied)
     n.mend(repaired=True)
 
 

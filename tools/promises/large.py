@@ -97,17 +97,17 @@ def large_stripes(n: Nemesis) -> None:
         if count == 2:
             flows.widen()
         flows.append()
-        # Holders give their stand-ins the filters that searches have used.
+        # Holders make Bloom filters of the columns that are searched.
         flows.check_all(QUESTIONS[:5] * 2)
         fault(victims := n.some(4))
         if fault == n.wipe:
             n.start(victims)
         flows.check_all(QUESTIONS * 2)
-        calls |= {name: metric(n, f'peer_calls_total{{request="{name}"}}').total() for name in ("rebuild.residues", "rebuild.summary", "query.screen")}
+        calls |= {name: metric(n, f'peer_calls_total{{request="{name}"}}').total() for name in ("rebuild.residues", "query.bound")}
         n.mend(repaired=True)
     flows.check_all(QUESTIONS)
     n.log("note", **calls)
-    n.expect(judge.UNTESTED, "sieves, filters and screens that were used", len(calls), 3)
+    n.expect(judge.UNTESTED, "sieves and screens that were used", len(calls), 2)
 
 
 @scenario(15, "--stripe-rows", 1)

@@ -3,13 +3,14 @@ import http.client
 import itertools
 import json
 import time
+from functools import partial
 
 import judge
 import tables
 from audit.cluster import connect
 from audit.history import field, outcome, snapshot
 from scenarios import DAY, UNREPEATED, lose_catalogs, scenario
-from workload import PATIENCE
+from workload import PATIENCE, Client
 
 UNDATED = "88 an undated request destroys nothing"
 COLUMNS = "(ts TIMESTAMP, n BIGINT, m BIGINT)"
@@ -283,16 +284,21 @@ def late_across_recover(n):
 
 @scenario(22, "--grace-seconds", 3600)
 def late_orders(n):
-    """A `forget-producers` waits at paused peers. It may not forget a producer that has appended since."""
+    """Orders wait at paused peers. None may forget a producer that has appended since, or bring back a token that was revoked since."""
     for way in n.rounds("paused", "paused in the body", at_least=4):
-        table = next(NAMES)
+        table, (name, token) = next(NAMES), n.token("read")
         sql(n, CREATE.format(t=table))
         path = f"/v1/tables/{table}/rows?producer=sender&sequence="
         forget = {"prefix": "sender", "as_of": n.settle(path + "1", row(1))["body"]["snapshot"]}
         n.rest(1.2, 1.5)
         peers, sent = hinder(n, way)
         held = [Held(n, peer, f"/v1/tables/{table}/producers/forget", forget, sent) for peer in peers]
+        held += [Held(n, peer, "/v1/tokens", {"name": name, "role": "read"}, sent) for peer in peers]
+        reader = Client(n.run, name, token=token)
+        read = partial(n.settle, "/v1/sql", {"sql": "SELECT 1"}, client=reader)
+        n.expect(judge.REVOKED, "a token before its revocation", outcome(read(peer=n.some(1, but=peers)[0])), "ok")
         after_sending(n, way, peers)
+        n.settle("/v1/tokens/revoke", {"name": name})
         n.settle(f"/v1/tables/{table}/producers/forget", {"prefix": "sender"})
         first = n.settle(path + "2", second := row(2))["body"]
         n.mend()
@@ -300,3 +306,5 @@ def late_orders(n):
         n.rest(1, 2)
         told = f"after late orders ({way}) that got {replies}"
         n.expect(judge.RETRIES, f"a retry {told}", [n.settle(path + "2", second)["body"], totals(n, table)], [first, [[2, 3]]])
+        for peer in [*peers, *n.some(2, but=peers)]:
+            n.expect(judge.REVOKED, f"a revoked token at p{peer} {told}", outcome(read(peer=peer)), "unauthorized")

@@ -14,7 +14,7 @@ from audit.history import field, outcome
 
 ONE_BY_ONE = "56 upgrades one by one"
 OLD = NEW - 1
-NEW_FILES = "receipt*/*"
+NEW_FILES = ("receipt*/*", "recovery/reported")
 SHAPES = Path(__file__).resolve().parents[2] / "crates/format/shapes"
 NEW_MESSAGES = [f'peer_calls_total{{request="{file.stem}"}}' for file in SHAPES.glob("draft/messages/*")
                 if not (SHAPES / "released/messages" / file.name).exists()]
@@ -64,7 +64,7 @@ def new_messages_sent(n: Nemesis) -> list[str]:
 
 
 def new_files(n: Nemesis) -> list[str]:
-    return [str(file) for file in n.cluster.home.glob(f"data/*/{NEW_FILES}")]
+    return [str(file) for pattern in NEW_FILES for file in n.cluster.home.glob(f"data/*/{pattern}")]
 
 
 def expect_only_released_messages(n: Nemesis) -> None:

@@ -197,8 +197,10 @@ def check_restored(n: Nemesis, recovery: Event, restored: Iterable[tuple[str, st
     n.expect(GIVEN_UP, "acknowledged appends that were neither kept nor restored", sorted(given_up - found.keys()), [])
     n.expect(GIVEN_UP, "appends that were both kept and restored", sorted((acks.keys() - given_up) & found.keys()), [])
     n.expect(GIVEN_UP, "appends in several restored tables", sorted(batch for batch, names in found.items() if len(names) > 1), [])
-    receipted = {e["batch"] for e in events if e["type"] == "append" and outcome(e) == "ok" and e["returned"] < recovery["stopped"] - 3}
-    n.expect(GIVEN_UP, "appends that are uncertain, though acknowledged three seconds before the loss",
+    # A retry that the new catalog took says nothing of its earlier attempts. The judge finds its rows in the table itself.
+    recovered_at = n.settle("/v1/tables/logs", None)["body"]["recovered_at"]
+    receipted = acks.keys() | {e["batch"] for e in events if e["type"] == "append" and outcome(e) == "ok" and snapshot(e) < recovered_at}
+    n.expect(GIVEN_UP, "appends that are uncertain, though acknowledged",
              sorted(batch for batch in receipted & found.keys() if found[batch][0].startswith("uncertain")), [])
 
 

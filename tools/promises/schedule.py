@@ -12,14 +12,14 @@ FEWEST_OWN_CORES = 4
 # Names that begin so take longest, and start first.
 LONG = ("crowds", "floods", "late-changes", "late-across-recover", "late-appends", "one-by-one", "five-wiped", "dead-disks", "silent-voters",
         "rotten-voters", "machines", "patched-checkpoints", "registered-fragments", "frayed", "splits", "strangers", "privacy", "bodies", "five-cells",
-        "faults-within-scans", "many-threads")
+        "faults-within-scans", "many-threads", "spoiled-mirrors", "spools", "gray-", "deletions-")
 # In memory a sync takes no time, and files are read by another call. These are about disks, or are the plain cases of the others.
 ON_A_DISK = ("audit:", "harder:", "calm", "storm", "caps", "all-full", "filled-to-the-cap", "full-trash", "freed-room", "rot", "unread-rot",
              "read-errors", "write-errors", "dead-disks", "large-stripes", "registered-fragments", "patched-checkpoints", "upgrade")
 
 
 def needs_a_disk(name: str) -> bool:
-    return name.removeprefix("forced:").startswith(ON_A_DISK)
+    return name.removeprefix("forced:").removeprefix("unmirrored:").startswith(ON_A_DISK)
 
 
 def in_order(names: list[str], first: list[str]) -> list[str]:

@@ -26,7 +26,8 @@ from workload import PATIENCE, Administrator, Client
 
 REMOTE = "192.0.2.9"  # given to this run's own loopback device, as the address of another machine
 MARK = "markedvalue"
-NEWEST = 3  # A cluster takes no call from a peer whose hello lacks its active version.
+NEWEST = 4  # A cluster takes no call from a peer whose hello lacks its active version.
+HELLOS = [30, 130]  # a hello's version, and that of a restored peer's, which programs before version 4 must refuse
 REQUEST, REPLIES, REFUSALS = 0, (2, 3), range(5, 9)  # kinds of frame between peers
 # Two calls. The second is the one that a peer takes before its witnesses have spoken.
 SURVEY, WHO_IS_REVOKED = b"catalog.survey", b"net.who_is_revoked"
@@ -42,13 +43,14 @@ def greeter(n, credentials):
     """Gives a function that opens a peer's port with these credentials, or none, and says whether that peer returns its hello.
 
     Given a `call`, it says whether the peer answers that, with the bytes `naming`. The frames are those of crates/net/src/frame.rs.
+    It tries a hello of each of the `versions`, until one succeeds.
     """
     context = ssl.create_default_context(cafile=n.cluster.home / "plan/config/authority.pem")
     if credentials:
         (file := n.cluster.home / "credentials.pem").write_text(credentials["certificate"] + credentials["key"])
         context.load_cert_chain(file)
 
-    def greets(peer, as_peer, version, call=None, naming=b""):
+    def greets_in(version, peer, as_peer, call, naming):
         with contextlib.suppress(OSError, struct.error), context.wrap_socket(
                 connect(n.cluster.settings(peer)["listen"], 5), server_hostname=f"{peer}.shardcount.internal") as link, link.makefile("rb") as heard:
             link.sendall(b"SHRD" + bytes([version, 6, number(as_peer), 1, 0, *[NEWEST] * 3]))
@@ -65,16 +67,19 @@ def greeter(n, credentials):
                     return kind in REPLIES and naming in heard.read(length)
         return False
 
+    def greets(peer, as_peer, call=None, naming=b"", versions=HELLOS):
+        return any(greets_in(version, peer, as_peer, call, naming) for version in versions)
+
     return greets
 
 
 def steal(n):
-    """Stops a peer. Gives it, a greeter with its credentials, and the one version of the protocol that is spoken."""
+    """Stops a peer. Gives it, and a greeter with its credentials."""
     n.kill(stolen := n.voters()[1:2])
     greets, (peer,) = greeter(n, n.cluster.settings(stolen[0])["credentials"]), n.some(1)
-    versions = n.run.require(judge.UNTESTED, "a hello to be returned", lambda: [it for it in range(256) if greets(peer, stolen[0], it)])
-    n.expect(judge.VERSIONS, "how many versions of the protocol a peer takes", len(versions), 1)
-    return stolen[0], greets, versions[0]
+    versions = n.run.require(judge.UNTESTED, "a hello to be returned", lambda: [it for it in range(256) if greets(peer, stolen[0], versions=[it])])
+    n.expect(judge.VERSIONS, "the versions of a hello that a peer takes", versions, HELLOS)
+    return stolen[0], greets
 
 
 def revoke(n, peer):
@@ -154,13 +159,13 @@ def strangers(n):
         limits = Path(f"/proc/{n.cluster.processes[peer].pid}/limits").read_text()
         n.expect(judge.LOGS, "the limits on a core dump", re.search(r"core file size +(\S+) +(\S+)", limits).groups(), ["0", "0"])
 
-    stolen, greets, version = steal(n)
+    stolen, greets = steal(n)
     n.cluster.command("init", "--out", n.cluster.home / "other", "--data", n.cluster.home / "other",
                       "--machines", REMOTE, "--peers-per-machine", 32)
     foreigner = greeter(n, json.loads((n.cluster.home / f"other/config/{stolen}.json").read_text())["peer"]["credentials"])
-    for promise, what, tries in ((judge.TLS, "no certificate", lambda peer: greeter(n, None)(peer, stolen, version)),
-                                 (judge.TLS, "another cluster's certificate", lambda peer: foreigner(peer, stolen, version)),
-                                 (judge.STOLEN, "another peer's id", lambda peer: greets(peer, n.some(1, but=[peer])[0], version))):
+    for promise, what, tries in ((judge.TLS, "no certificate", lambda peer: greeter(n, None)(peer, stolen)),
+                                 (judge.TLS, "another cluster's certificate", lambda peer: foreigner(peer, stolen)),
+                                 (judge.STOLEN, "another peer's id", lambda peer: greets(peer, n.some(1, but=[peer])[0]))):
         n.expect(promise, f"peers that greet one with {what}", [*filter(tries, n.healthy())], [])
     key = json.loads((n.cluster.home / "plan/config/authority.json").read_text())["key"].splitlines()[2].encode()
     files = [file for peer in n.everyone() for file in (*n.cluster.files(peer), n.cluster.file(peer))]
@@ -185,10 +190,10 @@ def strangers(n):
         file.write_bytes(sound[file])
     n.mend(repaired=True)
 
-    stolen, greets, version = steal(n)
+    stolen, greets = steal(n)
     revoke(n, stolen)
     for when in ("at once", "after a blackout"):
-        n.expect(judge.STOLEN, f"peers that greet a revoked one {when}", [peer for peer in n.everyone() if greets(peer, stolen, version)], [])
+        n.expect(judge.STOLEN, f"peers that greet a revoked one {when}", [peer for peer in n.everyone() if greets(peer, stolen)], [])
         n.kill(n.everyone())
         n.mend()
 
@@ -203,18 +208,18 @@ def strangers_among_few(n):
 def stolen_peer(n):
     """A peer is revoked while others are dead, paused or cut off, and others go back to old or empty disks. The thief tries them as they return."""
     n.save_disks(old := n.some(1, but=n.voters()))
-    stolen, greets, version = steal(n)
+    stolen, greets = steal(n)
     dead, paused, cut, empty = ([peer] for peer in n.some(4, but=old + n.voters()[:9]))
     kinds, served, over = {"dead": dead, "old": old, "empty": empty, "paused": paused, "cut off": cut}, set(), threading.Event()
 
     def try_until_over(kind, question):
         while not over.wait(0.05):
-            if greets(kinds[kind][0], stolen, version, *question):
+            if greets(kinds[kind][0], stolen, *question):
                 served.add((kind, question))
 
     survey, witness, addresses = questions = (SURVEY,), (WHO_IS_REVOKED,), (WHO_IS_REVOKED, b"127.")
     for question in questions:
-        n.run.require(judge.UNTESTED, "a call to be answered before the revocation", lambda: greets(dead[0], stolen, version, *question))
+        n.run.require(judge.UNTESTED, "a call to be answered before the revocation", lambda: greets(dead[0], stolen, *question))
     n.kill(dead)
     n.pause(paused)
     n.isolate(cut)
@@ -237,7 +242,7 @@ def stolen_peer(n):
     n.expect(judge.STOLEN, "peers that missed a revocation, and answer the thief's survey", serving(survey), [])
     n.expect(judge.STOLEN, "peers that missed a revocation, and give the thief addresses", serving(addresses), [])
     n.log("note", known_bug=53, tell_the_thief_who_is_revoked=serving(witness))
-    n.expect(judge.STOLEN, "peers that have caught up, and greet the thief", [peer for peer in n.everyone() if greets(peer, stolen, version)], [])
+    n.expect(judge.STOLEN, "peers that have caught up, and greet the thief", [peer for peer in n.everyone() if greets(peer, stolen)], [])
 
 
 @scenario(20)
@@ -388,7 +393,7 @@ def privacy(n):
             for sql in questions:
                 n.client.send("order", "/v1/sql", {"sql": sql, "timeout_ms": 4000, **n.rng.choice(({}, {"route": "rebuilt"}))})
             search("memory", n.healthy())
-        stashes |= dict(contents(file for peer in n.everyone() for file in n.cluster.directory(peer).glob("stash/*")))
+        stashes |= dict(contents(file for peer in n.everyone() for file in n.cluster.directory(peer).glob("mirrors/*")))
         n.mend(repaired=True)
         search("memory", n.everyone())
         search("disk", n.everyone())
@@ -396,7 +401,9 @@ def privacy(n):
     n.expect(judge.UNTESTED, "whether the search finds over a family's worth of values in some memory", max(map(len, seen["memory"].values())) > len(rows), True)
     n.expect(judge.PRIVACY, "complete records, by peer", {peer: complete(peer) for peer in n.everyone() if complete(peer)}, {})
 
-    stashes = {file: content for file, content in stashes.items() if len(content) > 2000}
+    # A small stripe's mirror is too short for the test, so each peer's are also tested end to end, without the 24 bytes that name their owner.
+    joined = {folder: b"".join(content[24:] for file, content in stashes.items() if file.parent == folder) for folder in {file.parent for file in stashes}}
+    stashes = {file: content for file, content in (stashes | joined).items() if len(content) > 2000}
     sealed = [content for _, content in contents(n.cluster.directory("p0").glob("fragments/*")) if len(content) > 2000]
-    n.expect(judge.UNTESTED, "whether there are stashes, and fragments that are told from noise", [bool(stashes), not all(map(is_noise, sealed))], [True, True])
-    n.expect(judge.STASH, "stashed files that are not noise", [str(file) for file, content in stashes.items() if not is_noise(content)][:3], [])
+    n.expect(judge.UNTESTED, "whether there are mirrors, and fragments that are told from noise", [bool(stashes), not all(map(is_noise, sealed))], [True, True])
+    n.expect(judge.STASH, "mirrors that are not noise", [str(file) for file, content in stashes.items() if not is_noise(content)][:3], [])

@@ -356,6 +356,27 @@ def stored_files(n, peer):
     return found
 
 
+def logged_records(files):
+    """Each record of a log follows the marker that is in its segment's name. Any bytes before the first count as one too."""
+    found = set()
+    for file in (file for file in files if file.parent.name == "log"):
+        with contextlib.suppress(FileNotFoundError):
+            found |= {record.rstrip(b"\0") for record in file.read_bytes().split(bytes.fromhex(file.name.partition("-")[2]))}
+    return found - {b""}
+
+
+def copied_files(n, peer, before, logged, is_restarted):
+    """A peer may move its own records from one segment of its log to another, and its receipts, which hold no rows, out of it.
+
+    It may probe its disk. Only one that has restarted may fetch its mirrors again.
+    """
+    def is_excused(file):
+        return (file.parent.name == "receipts" or file.name == "probe" or file.parent.name == "mirrors" and is_restarted
+                or file.parent.name == "log" and logged_records([file]) <= logged)
+
+    return [str(file) for file, it in stored_files(n, peer).items() if it[1] > 200 and before.get(file) != it and not is_excused(file)]
+
+
 @scenario(20, "--grace-seconds", 3600, "--scrub-seconds", 10, without=("remake", "retention", "rollup"))
 def unread_rot(n):
     """Nothing is asked. Short restarts must copy nothing. Bits flip on four peers, and after two periods of the scrub four others are lost."""
@@ -365,10 +386,11 @@ def unread_rot(n):
         n.rest(8, 9)
         members = n.rng.sample(groups(n, tables.TOTALS, rollups=False)[0], 12)
         before = {peer: stored_files(n, peer) for peer in n.everyone()}
+        logged = {peer: logged_records(files) for peer, files in before.items()}
         n.kill(members[8:])
         n.rest(3, 8)
         n.mend(repaired=True)
-        copied = [str(file) for peer in n.everyone() for file, it in stored_files(n, peer).items() if it[1] > 200 and before[peer].get(file) != it]
+        copied = [file for peer in n.everyone() for file in copied_files(n, peer, before[peer], logged[peer], peer in members[8:])]
         n.expect(RESTART, "files that short restarts made or changed", copied[:5], [])
         n.impair("rot", members[:4])
         for file, (_, size) in (it for peer in members[:4] for it in stored_files(n, peer).items()):

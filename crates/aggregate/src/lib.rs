@@ -29,7 +29,8 @@ pub use kernel::batch::{Batch, Input, Predicate};
 pub use kernel::group::{Grouper, Keys, Repeats};
 pub use kernel::probe::Sieve;
 pub use rounds::screen::{
-    Depth, Grader, Grades, Lack, Passes, Peek, Pooled, Pools, Scanned, Screen, Screening, Unread,
+    Bounds, Chosen, Depth, Grader, Grades, Lack, MOST_SCREENED_ROWS, Passes, Peek, Pooled, Pooler, Pools,
+    Scanned, Screen, Screening, Skimmed, Skimmer, Unread,
 };
 pub use rounds::{Ask, Buckets, Deal, PASS_BYTES, Reply, Scatter, Weights};
 pub use state::{Accumulator, Counter, Grouping, PairSums, Partial, Present, States, Statistic};

@@ -8,7 +8,7 @@ use expr::{Expr, check_expressions};
 use futures::channel::oneshot;
 use host::Priority;
 
-use crate::finish::{Kept, Recipe, columns_at_root};
+use crate::finish::{Contenders, Kept, Recipe, columns_at_root};
 use crate::kernel::group::ANSWER_BYTES;
 use crate::rounds::{Groups, Pager, Ranged, Ranking, Step, at_least, leaders};
 use crate::{Aggregation, Ask, Bound, BoundKind, Error, Finished, Job, Partial, Result, Scatter};
@@ -37,6 +37,7 @@ impl Aggregation {
             self.aggregates.iter().map(|each| Recipe::new(each, &mut measures)).collect::<Result<_>>()?;
         let measured = measures.iter().flat_map(|each| each.argument.iter().chain(&each.filter));
         check_expressions(self.filter.iter().chain(&self.keys).chain(measured).map(Expr::bytes).sum())?;
+        measures.extend(Contenders::measure(self).filter(|rows| !measures.contains(rows)));
         Ok((Job::new(self.table, &self.filter, self.keys.clone(), measures), recipes))
     }
 
@@ -67,6 +68,7 @@ impl Aggregation {
         scatter: &dyn Scatter,
     ) -> Result<Option<Finished>> {
         let (job, recipes) = self.plan()?;
+        let job = job.with_sketches_of_ranks();
         let mut bounds = self.bounds_by(&recipes);
         let absolute: Vec<_> =
             bounds.iter_mut().flatten().filter(|bound| bound.kind == BoundKind::Absolute).collect();
@@ -75,6 +77,7 @@ impl Aggregation {
             job: &job,
             recipes: &recipes,
             most_bytes,
+            contenders: Contenders::new(self, &job),
             kept: Kept::new(self.wanted.clone(), job.keys.len(), absolute.len()),
         };
         if job.keys.is_empty() && job.measures.iter().all(|measure| measure.kind.is_light()) {
@@ -136,6 +139,7 @@ struct Answer<'a> {
     job: &'a Job,
     recipes: &'a [Recipe],
     most_bytes: usize,
+    contenders: Option<Contenders>,
     kept: Kept,
 }
 
@@ -152,7 +156,7 @@ impl Answer<'_> {
                 if pager.was_dealt || if_few.is_some_and(|(many, _)| at_least(seen, share) >= many) {
                     return Ok(false);
                 }
-                self.add(partial, &groups).await?;
+                self.add_page(partial, &groups).await?;
                 let in_the_end = at_least(self.kept.rows(), share).saturating_mul(self.kept.least_growth());
                 if in_the_end > self.most_bytes {
                     return Err(self.too_many());
@@ -161,6 +165,26 @@ impl Answer<'_> {
             }
         }
         Ok(true)
+    }
+
+    /// Leaves out the groups that are no [`Contenders`].
+    async fn add_page(&mut self, page: Partial, groups: &Groups) -> Result<()> {
+        let Some(contenders) = self.contenders.as_ref().filter(|_| !page.is_empty()) else {
+            return self.add(page, groups).await;
+        };
+        page.check(self.job)?;
+        let likeliest = contenders.likeliest(&page)?;
+        if !likeliest.is_empty() {
+            self.add_some(&page, &likeliest, groups).await?;
+        }
+        let left = self.contenders.as_ref().ok_or(Error::Mismatch)?.left(&page, &likeliest)?;
+        self.add_some(&page, &left, groups).await
+    }
+
+    async fn add_some(&mut self, page: &Partial, some: &[u32], all: &Groups) -> Result<()> {
+        let taken = page.take(some, |_| true)?;
+        let listed = Contenders::are_few(some.len(), page).then(|| Groups::listed(taken.keys.hashes()));
+        self.add(taken, listed.as_ref().unwrap_or(all)).await
     }
 
     fn too_many(&self) -> Error {
@@ -178,6 +202,7 @@ impl Answer<'_> {
         for errors in self.recipes.iter().filter_map(|recipe| recipe.errors(&partial)) {
             columns.push(errors?);
         }
+        self.contenders.as_mut().map(|contenders| contenders.add(&columns)).transpose()?;
         self.keep(partial.len(), columns).await?;
         let bytes = self.kept.bytes();
         if bytes > self.most_bytes { Err(self.too_many()) } else { self.scatter.make_room(bytes) }

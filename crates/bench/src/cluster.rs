@@ -177,6 +177,11 @@ impl Cluster {
         self.peers().iter().map(|peer| disk_bytes(&peer.dir)).sum()
     }
 
+    /// The part of [`Cluster::disk_bytes`] that is mirrors.
+    pub fn mirror_bytes(&self) -> u64 {
+        self.peers().iter().map(|peer| disk_bytes(&peer.dir.join("mirrors"))).sum()
+    }
+
     /// Stops the cluster if it was started here, and says whether it was.
     pub fn stop(&self) -> bool {
         let Some(_dev) = self.dev.lock().take() else { return false };

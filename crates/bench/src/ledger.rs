@@ -18,6 +18,8 @@ use crate::logs::{Append, HOUR, Millis};
 use crate::oracle::runs;
 use crate::past::Past;
 
+/// Beside `cluster.json`.
+pub const FILE: &str = "bench.ledger";
 /// Raise it when this file's format or the generator's rows change.
 const VERSION: u8 = 3;
 /// Its files do not end in a [`Past`]. All of them are of a week in bulk.

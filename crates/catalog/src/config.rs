@@ -1,5 +1,7 @@
 //! How a peer finds the cluster, and the settings that a cluster is founded with.
 
+use std::time::Duration;
+
 use net::PeerId;
 use records::{CellId, FailureZone, Settings};
 use serde::{Deserialize, Serialize};
@@ -16,6 +18,10 @@ pub struct Config {
     pub seeds: Vec<(PeerId, String)>,
     pub founding: Founding,
     pub settings: Settings,
+    /// For about how long a peer votes before another takes its turn. Zero is for ever.
+    pub vote_turn: Duration,
+    /// While a restore has yet to serve, [that of this peer's copy](crate::StoredCopy::last_term).
+    pub last_term_of_copy: Option<u64>,
 }
 
 /// What the first seed does when no seed knows of a cluster. They may all have lost their disks, while it lives on elsewhere.

@@ -1,17 +1,16 @@
 //! The catalog as the rest of a peer sees it.
 
 use std::io;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
 use consensus::{Link, SeatConfig, VOTERS, marks};
-use futures::FutureExt;
 use host::Host;
 use layout::Snapshot;
 use layout::log::EntryId;
-use net::{Net, PeerId};
-use records::{Access, CellId, Command, Outcome, Proposal, Receipt, View};
+use net::{Net, PeerId, timing};
+use records::{Access, CellId, Command, Outcome, Proposal, Receipt, TextListing, View, WantedTexts};
 use tokio::sync::watch;
 
 use crate::arbiters::Arbiters;
@@ -33,8 +32,13 @@ use crate::{CatalogError, Config};
 
 /// A read needs no leader, so it does not wait for an election.
 const READ_LIMIT: Duration = Duration::from_millis(2500);
+/// One with the learner, one with the old and the new voters, and one with the new.
+const ROSTERS_OF_A_CHANGE: u32 = 3;
 /// Long enough for two elections.
 const PROPOSAL_LIMIT: Duration = Duration::from_secs(5);
+/// An operator's change gets so much longer if enough voters answer. Far voters with slow disks take seconds for an entry, and it may
+/// have to wait for the one before.
+const FOR_SLOW_VOTERS: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct Catalog(Arc<Parts>);
@@ -92,6 +96,8 @@ impl Catalog {
         let steward = Arc::new(Steward {
             rooms: Rooms::serve(link.clone()),
             migrating: Default::default(),
+            last_term_of_copy: config.last_term_of_copy,
+            vote_turn: config.vote_turn,
             link: link.clone(),
             routes: routes.clone(),
             arbiters: arbiters.clone(),
@@ -147,6 +153,7 @@ impl Catalog {
         link.spawn(gate.clone().keep());
         link.spawn(whereabouts::note_own(link.clone(), gate.clone()));
         whereabouts::serve(&link, views.clone());
+        crate::texts::serve(&link, seat.clone());
         recovery.start();
         Ok(Catalog(Arc::new(Parts {
             link,
@@ -231,9 +238,26 @@ impl Catalog {
             self.0.seat.caught_up().await;
             read.await
         };
-        let latest = self.0.link.within(READ_LIMIT, read).await?;
+        let latest = self.within(READ_LIMIT, pin!(read)).await?;
         self.0.views.check_against(latest)?;
         Ok(Snapshot(latest.index))
+    }
+
+    /// Voters answer no read, and so acknowledge no entry, while they commit a change of voters. So `work` gets its time
+    /// again if that has seen a new roster.
+    async fn within<T>(
+        &self,
+        limit: Duration,
+        mut work: impl Future<Output = T> + Unpin,
+    ) -> Result<T, CatalogError> {
+        let (roster, mut renewals) = (|| self.0.link.roster().map(|it| it.index), 0..ROSTERS_OF_A_CHANGE);
+        loop {
+            let before = roster();
+            match self.0.link.within(limit, &mut work).await {
+                Err(_) if before.is_some() && roster() != before && renewals.next().is_some() => {}
+                outcome => return Ok(outcome?),
+            }
+        }
     }
 
     /// Resolves if this peer has followed commits that the voters have lost. It then serves nothing until its process
@@ -331,8 +355,8 @@ impl Catalog {
         let if_forgotten =
             matches!(command, Command::Redeem { .. }).then_some(Outcome::Refused(records::Refusal::Outdated));
         let receipt = self.0.outbox.send(Proposal::new(id, born, command))?;
-        self.await_verdict(receipt.map(|it| it.ok().map(|(at, verdict)| (at, verdict.or(if_forgotten)))))
-            .await
+        let receipt = self.within(PROPOSAL_LIMIT, receipt).await?;
+        self.verdict_of(receipt.ok().map(|(at, verdict)| (at, verdict.or(if_forgotten)))).await
     }
 
     /// For an operator's change. `asked` was [`Catalog::latest`] while the operator waited for it. It is refused as
@@ -345,10 +369,19 @@ impl Catalog {
     ) -> Result<(Snapshot, Outcome), CatalogError> {
         self.0.views.check_unforked()?;
         let proposal = Proposal::new(self.0.link.host.random(), asked, command);
-        self.await_verdict(
-            Box::pin(self.0.courier.deliver(proposal, warrant, self.view().snapshot())).map(Some),
-        )
-        .await
+        let given_up = async {
+            // A lack of voters shows within that time, so it is told no later for this.
+            self.0.link.net.outlast(PROPOSAL_LIMIT - timing::ANSWER).await;
+            if tokio::join!(self.writable(), self.0.link.net.outlast(timing::ANSWER)).0 {
+                _ = self.within(FOR_SLOW_VOTERS, std::future::pending::<()>()).await;
+            }
+        };
+        let receipt = tokio::select! {
+            biased;
+            receipt = Box::pin(self.0.courier.deliver(proposal, warrant, self.view().snapshot())) => Some(receipt),
+            () = Box::pin(given_up) => None,
+        };
+        self.verdict_of(receipt).await
     }
 
     /// Has `guard` judge the proposals that reach this peer as the leader. Call it once, before anything is awaited after the start.
@@ -356,11 +389,8 @@ impl Catalog {
         assert!(self.0.outbox.guard.0.set(Box::new(guard)).is_ok(), "a catalog has one guard");
     }
 
-    async fn await_verdict(
-        &self,
-        reply: impl Future<Output = Option<Receipt>>,
-    ) -> Result<(Snapshot, Outcome), CatalogError> {
-        match self.0.link.within(PROPOSAL_LIMIT, reply).await? {
+    async fn verdict_of(&self, receipt: Option<Receipt>) -> Result<(Snapshot, Outcome), CatalogError> {
+        match receipt {
             Some((decided, Some(Outcome::CommittedPastALeap { snapshot, rows, behind }))) => {
                 self.view_at(snapshot, None).await?;
                 Ok((decided, Outcome::Committed { snapshot, rows, behind }))
@@ -421,6 +451,12 @@ impl Catalog {
     /// The leader as this peer last knew it.
     pub fn leader(&self) -> Option<PeerId> {
         self.0.routes.leader()
+    }
+
+    /// The texts in the trash, as of this snapshot or a later one. It needs version 4.
+    pub async fn texts(&self, at_least: Snapshot, wanted: WantedTexts) -> Result<TextListing, CatalogError> {
+        let listing = Box::pin(crate::texts::list(&self.0.link, at_least, wanted));
+        Ok(self.0.link.within(READ_LIMIT, listing).await?)
     }
 
     /// The voters as this peer last knew them.

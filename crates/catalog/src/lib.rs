@@ -10,6 +10,7 @@
 //! - `warrant` carries an administrator's commands there, and has the leader check who may propose what.
 //! - `steward` is the leader's work, `join` is a newcomer's, and `departure` that of a peer that is told to stop.
 //! - `recovery` goes on from the best log that is left.
+//! - `texts` reads the texts in the trash from a voter.
 //! - `stored_copy` reads the log of a stopped peer, for a restore.
 //! - `handle` puts them together.
 //!
@@ -31,6 +32,7 @@ mod routes;
 mod shared_reads;
 mod steward;
 mod stored_copy;
+mod texts;
 mod tokens;
 mod views;
 mod warrant;
@@ -51,9 +53,10 @@ pub use records::{
     Target, Ticket, Undated, Verifier, View, draft_name, is_draft, seats, seniority, unconfirmed,
 };
 pub use records::{Batches, FailureZone, GroupOutline};
-pub use records::{Behind, Fenced, Generation, Note};
+pub use records::{Behind, Fenced, Generation, Note, Pieces};
 pub use records::{Cause, Clock, Creation, Hold, Purged, Tick, Trashed, due_horizon};
 pub use records::{Cohort, Run, State, StripeRef, Tally, UpgradeStep};
+pub use records::{EndedText, MOST_TEXT_BYTES, Text, TextListing, WantedTexts};
 pub use records::{Find, Finds, Found, Remainder};
 pub use recovery::{RecoverError, Recovered};
 pub use stored_copy::StoredCopy;

@@ -66,7 +66,10 @@ impl Lane {
 
     pub fn of(proposal: &Proposal) -> Lane {
         match proposal.command {
-            Command::Holds { .. } | Command::Rechain(_) | Command::AdmitLabels { .. } => Lane::Upkeep,
+            Command::Holds { .. }
+            | Command::HoldsMany { .. }
+            | Command::Rechain(_)
+            | Command::AdmitLabels { .. } => Lane::Upkeep,
             _ => Lane::Prompt,
         }
     }

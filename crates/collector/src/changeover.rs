@@ -6,12 +6,13 @@
 use std::time::{Duration, SystemTime};
 
 use peer::Changeover;
+use serde::{Deserialize, Serialize};
 
 /// A message's time is in whole seconds, so a flow may be this much older than it seems.
 const ROUNDING_MICROS: i128 = 1_000_000;
 
 /// The earliest second in which a flow may have begun, counted from its listener's start.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Began(i32);
 
 impl Began {

@@ -7,6 +7,7 @@ use std::num::NonZero;
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use crate::additions::{Additions, Element, ReadAs};
 use crate::rate::Rate;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -17,6 +18,13 @@ pub struct Listener {
     pub allow: Allowed,
     /// By default the protocol's ready-made one.
     pub table: Option<String>,
+    /// How much of the disk its waiting records may take. With 0 they wait only in memory.
+    #[serde(default = "usual_spool_mib", skip_serializing_if = "is_the_usual_spool_mib")]
+    pub spool_mib: u32,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub columns: BTreeMap<String, Constant>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub fields: BTreeMap<ElementKey, Destination>,
     // These four are empty by default, since only the operator knows how an exporter is set up. They gain no speed, but
     // right sums. Set them as docs/listeners.md says for each. See journal/flows-counted-once.md.
     /// Exporters look at one packet in so many, whatever they announce.
@@ -29,6 +37,61 @@ pub struct Listener {
     pub counts: ByNetwork<CountsAre>,
     #[serde(default, skip_serializing_if = "ByNetwork::is_empty")]
     pub outgoing_counts: ByNetwork<OutgoingAre>,
+}
+
+fn usual_spool_mib() -> u32 {
+    512
+}
+
+fn is_the_usual_spool_mib(mib: &u32) -> bool {
+    *mib == usual_spool_mib()
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(untagged, expecting = "a value in `columns` must be a number, a string, true or false")]
+pub enum Constant {
+    Truth(bool),
+    Whole(i64),
+    Number(f64),
+    Text(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct ElementKey(Element);
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "{0:?} in `fields` is not the number of an element, such as \"225\", nor a vendor's, such as \"9:12235\""
+)]
+pub struct NoElement(String);
+
+impl TryFrom<String> for ElementKey {
+    type Error = NoElement;
+
+    fn try_from(text: String) -> Result<Self, NoElement> {
+        Element::parse(&text).map(Self).ok_or(NoElement(text))
+    }
+}
+
+impl From<ElementKey> for String {
+    fn from(key: ElementKey) -> Self {
+        key.0.to_string()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(
+    untagged,
+    expecting = "a value in `fields` must be a column's name, or have a `column`, and `as` with address, text or number"
+)]
+pub enum Destination {
+    Column(String),
+    Typed {
+        column: String,
+        #[serde(rename = "as")]
+        read_as: ReadAs,
+    },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,6 +148,35 @@ impl Listener {
             default_sampling: rate(&self.default_sampling),
             counts: self.counts.of(sender).unwrap_or_default(),
             outgoing: self.outgoing_counts.of(sender),
+        }
+    }
+
+    /// The error says what is wrong with them.
+    pub(crate) fn additions(&self) -> Result<Additions, String> {
+        let text = |constant: &Constant| match constant {
+            Constant::Truth(truth) => truth.to_string(),
+            Constant::Whole(number) => number.to_string(),
+            Constant::Number(number) => number.to_string(),
+            Constant::Text(text) => text.clone(),
+        };
+        let destination = |destination| match destination {
+            Destination::Column(column) => (column, None),
+            Destination::Typed { column, read_as } => (column, Some(read_as)),
+        };
+        let additions = Additions {
+            constants: self.columns.iter().map(|(column, it)| (column.clone(), text(it))).collect(),
+            fields: self.fields.iter().map(|(key, it)| (key.0, destination(it.clone()))).collect(),
+        };
+        if !self.fields.is_empty() && self.protocol != Protocol::Netflow {
+            return Err("only a listener for netflow may have `fields`".into());
+        }
+        let own = [peer::WRAP_KEY, peer::WRAP_CHECK, peer::WRAP_NOTE];
+        if let Some(column) = additions.columns().find(|column| own.contains(&column.as_str())) {
+            return Err(format!("listeners keep {column} for themselves; choose another column"));
+        }
+        match additions.fields.values().find(|(column, _)| self.columns.contains_key(column)) {
+            Some((column, _)) => Err(format!("{column} is in both `columns` and `fields`; leave one out")),
+            None => Ok(additions),
         }
     }
 

@@ -1,14 +1,16 @@
 //! What a record's counts mean, and which of them go into `bytes` and `packets`.
 //!
 //! Rows are summed, so each byte may count in one row only. A delta counts where it is reported. A running total counts in
-//! the record that ends its flow. A flow ends once, so no listener has to remember a flow, and it cannot matter which
-//! listener hears which report, or in what order. What a record said is stored beside, whether it counts or not.
+//! the record that ends its flow. A flow ends once, so nothing counts twice, whichever listener hears which report, and
+//! in whatever order. Only `wraps` looks at earlier reports. What a record said is stored beside, whether it counts or not.
+
+use serde::{Deserialize, Serialize};
 
 use crate::counters::Loss;
 use crate::rate::Rate;
 use crate::record::Flow;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Meaning {
     /// Since the flow's last report.
     Delta,
@@ -38,14 +40,16 @@ impl Meaning {
 pub struct Count {
     pub value: u64,
     pub meaning: Meaning,
+    /// Of its field, unless it is a delta, which cannot wrap.
+    pub bits: u8,
 }
 
 /// Of bytes and of packets.
 pub type Counts = [Option<Count>; 2];
 
 impl Count {
-    pub fn delta(value: u64) -> Self {
-        Self { value, meaning: Meaning::Delta }
+    pub const fn delta(value: u64) -> Self {
+        Self { value, meaning: Meaning::Delta, bits: 64 }
     }
 
     pub fn stored(self) -> Result<i64, Loss> {
@@ -77,14 +81,19 @@ impl Flow {
     }
 
     pub fn has_a_final_total(&self) -> bool {
-        self.meanings.contains(&Some(Meaning::Final))
+        self.final_totals().contains(&true)
+    }
+
+    /// Of bytes and of packets.
+    fn final_totals(&self) -> [bool; 2] {
+        self.meanings.map(|meaning| meaning == Some(Meaning::Final))
     }
 
     /// For a flow that an older listener may have counted in part. Returns whether that takes a count from it.
     pub fn leave_out_final_totals(&mut self) -> bool {
         self.is_counted_in_part = true;
-        let counts = [&mut self.bytes, &mut self.packets].into_iter().zip(self.meanings);
-        counts.filter(|(_, it)| *it == Some(Meaning::Final)).filter_map(|(count, _)| count.take()).count() > 0
+        let counts = self.final_totals().into_iter().zip([&mut self.bytes, &mut self.packets]);
+        counts.filter(|(is_final, _)| *is_final).filter_map(|(_, count)| count.take()).count() > 0
     }
 
     /// The bytes and packets that lack only a rate. A table with no other place for them gets these as its counts, beside

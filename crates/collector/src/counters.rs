@@ -12,8 +12,9 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use tokio::time::Instant;
 
-use crate::Listener;
+use crate::Protocol;
 use crate::parse::Missed;
+use crate::record::Time;
 use crate::trail::Trail;
 
 const WARN_EVERY: Duration = Duration::from_secs(60);
@@ -32,9 +33,13 @@ pub enum Loss {
     NoEnd,
     /// The final total of a flow that an older version may have counted in part.
     BeforeUpgrade,
+    /// A final total that has wrapped, or may have, an unknown number of times.
+    Wrapped,
+    /// A running flow whose narrow totals were forgotten for want of memory.
+    TooManyTotals,
     /// A flow with other outgoing counts than incoming ones, which may be of its replies.
     Undeclared,
-    /// A flow whose counts are only reported, for a table that has no column for that.
+    /// A flow whose counts are only reported, and which neither its table nor the spool can keep.
     NoColumn,
     /// A message or a template for which there is no memory.
     TooManyExporters,
@@ -46,15 +51,19 @@ pub enum Loss {
     Refused,
     /// A datagram of flows that has come before.
     Duplicate,
+    /// Records in a part of the spool that cannot be read.
+    Damaged,
 }
 
-const LOSSES: [(Loss, &str); 14] = [
+const LOSSES: [(Loss, &str); 17] = [
     (Loss::NotAllowed, "not_allowed"),
     (Loss::Malformed, "malformed"),
     (Loss::NoTemplate, "no_template"),
     (Loss::NoRate, "no_rate"),
     (Loss::NoEnd, "no_end"),
     (Loss::BeforeUpgrade, "before_upgrade"),
+    (Loss::Wrapped, "wrapped"),
+    (Loss::TooManyTotals, "too_many_totals"),
     (Loss::Undeclared, "undeclared"),
     (Loss::NoColumn, "no_column"),
     (Loss::TooManyExporters, "too_many_exporters"),
@@ -63,6 +72,7 @@ const LOSSES: [(Loss, &str); 14] = [
     (Loss::TooManyConnections, "too_many_connections"),
     (Loss::Refused, "refused"),
     (Loss::Duplicate, "duplicate"),
+    (Loss::Damaged, "damaged"),
 ];
 
 impl Loss {
@@ -80,6 +90,14 @@ impl Loss {
             Self::BeforeUpgrade => {
                 "flows that may have begun before version 4 was activated are stored without their final totals, since \
                  an older listener may have counted those in part"
+            }
+            Self::Wrapped => {
+                "large flows are stored without counts, because their reports do not show how often their totals have \
+                 wrapped; have the exporter send deltas or totals of eight bytes, or declare its `counts`"
+            }
+            Self::TooManyTotals => {
+                "the listener has no room to watch all running totals for wraps, and forgets the smallest; have \
+                 exporters send deltas or totals of eight bytes, or send them to another peer"
             }
             Self::Undeclared => {
                 "flows have other outgoing counts than incoming ones; say in `outgoing_counts` whether those are of \
@@ -100,7 +118,10 @@ pub struct Counters {
     inode: Option<u64>,
     pub received: Counter,
     pub stored: Counter,
+    /// Those that were received, and are committed or on the disk.
+    pub left_the_queue: Counter,
     pub deferred: Counter,
+    pub spooled: Counter,
     dropped: [Counter; LOSSES.len()],
     warnings: [Seldom; LOSSES.len()],
     /// It falls again when a datagram comes late.
@@ -111,21 +132,25 @@ pub struct Counters {
     pub has_left_unread: AtomicBool,
     pub trail: Arc<Trail>,
     pub started: Instant,
+    /// When that was by the cluster's clocks, once those have been asked.
+    pub witnessed_start: Mutex<Option<Time>>,
 }
 
 impl Counters {
-    pub fn new(listener: &Listener, inode: Option<u64>, trail: Arc<Trail>) -> Self {
-        let labels =
-            vec![("protocol", listener.protocol.name().into()), ("listen", listener.listen.to_string())];
+    pub fn new(protocol: Protocol, listen: SocketAddr, inode: Option<u64>, trail: Arc<Trail>) -> Self {
+        let labels = vec![("protocol", protocol.name().into()), ("listen", listen.to_string())];
         Self {
             labels,
-            listen: listener.listen,
+            listen,
             inode,
             trail,
             started: Instant::now(),
             received: Counter::default(),
             stored: Counter::default(),
+            left_the_queue: Counter::default(),
+            witnessed_start: Default::default(),
             deferred: Counter::default(),
+            spooled: Counter::default(),
             dropped: Default::default(),
             warnings: Default::default(),
             missed: Default::default(),
@@ -150,8 +175,15 @@ impl Counters {
         self.warnings[why as usize].is_due()
     }
 
+    /// For the records that an earlier run has left on the disk.
+    pub fn inherit(&self, records: u64) {
+        self.left_the_queue.inc_by(records);
+        self.received.inc_by(records);
+    }
+
+    /// The records that are in memory alone.
     pub fn queued(&self) -> u64 {
-        let gone = self.stored.get() + self.lost(Loss::QueueFull) + self.lost(Loss::Refused);
+        let gone = self.left_the_queue.get() + self.lost(Loss::QueueFull);
         self.received.get().saturating_sub(gone)
     }
 
@@ -172,14 +204,15 @@ impl Counters {
 
 /// Every reason is there from the start, or Prometheus would not see its first rise.
 pub fn register(all: &[Arc<Counters>], registry: &mut Registry) {
-    let [received, stored, deferred, dropped, datagrams, records] =
-        [(); 6].map(|()| Family::<Vec<(&str, String)>, Counter>::default());
+    let [received, stored, deferred, spooled, dropped, datagrams, records] =
+        [(); 7].map(|()| Family::<Vec<(&str, String)>, Counter>::default());
     let left = Family::<Vec<(&str, String)>, Gauge>::default();
     for counters in all {
         left.get_or_create(&counters.labels).set(counters.trail.left_queued as i64);
         received.get_or_create(&counters.labels).inc_by(counters.received.get());
         stored.get_or_create(&counters.labels).inc_by(counters.stored.get());
         deferred.get_or_create(&counters.labels).inc_by(counters.deferred.get());
+        spooled.get_or_create(&counters.labels).inc_by(counters.spooled.get());
         let missed = counters.show_missed();
         datagrams.get_or_create(&counters.labels).inc_by(missed.datagrams);
         records.get_or_create(&counters.labels).inc_by(missed.records);
@@ -188,9 +221,18 @@ pub fn register(all: &[Arc<Counters>], registry: &mut Registry) {
             dropped.get_or_create(&labels).inc_by(counters.lost(why));
         }
     }
-    registry.register("listener_received", "Well-formed records from allowed senders", received);
+    registry.register(
+        "listener_received",
+        "Well-formed records from allowed senders, or from the spool at the start",
+        received,
+    );
     registry.register("listener_stored", "Those of them that are committed", stored);
     registry.register("listener_deferred", "Flows whose counts are left to their last record", deferred);
+    registry.register(
+        "listener_spooled",
+        "Flows whose reported counts go to their table's companion",
+        spooled,
+    );
     registry.register(
         "listener_dropped",
         "Records, their counts, or whole messages that were dropped",

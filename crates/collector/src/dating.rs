@@ -6,6 +6,7 @@
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use chrono::{DateTime, Datelike};
+use serde::{Deserialize, Serialize};
 
 use crate::record::{Record, Time};
 
@@ -13,7 +14,7 @@ use crate::record::{Record, Time};
 const MOST_ERROR_MICROS: u64 = 5_000_000;
 
 /// How much of a record's time the listener supplied, and for how long it had run when the record came.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Supplied {
     Nothing,
     Year(Duration),
@@ -23,6 +24,11 @@ pub enum Supplied {
 pub fn time_of(clock: SystemTime) -> Time {
     Time::from_micros(clock.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i128)
         .unwrap_or_default()
+}
+
+/// A time before 1970 gives that year's start.
+pub fn clock_of(time: Time) -> SystemTime {
+    UNIX_EPOCH + Duration::from_micros(time.micros().try_into().unwrap_or(0))
 }
 
 /// A time without a year is in the year that brings it nearest to its arrival.

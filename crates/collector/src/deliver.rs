@@ -1,24 +1,28 @@
 //! Appends a listener's records, one batch at a time.
 //!
-//! A batch is sent again under its one sequence until the cluster has settled it, and never under another once it may have
-//! been committed. So it is stored once. A restarted listener goes on from the sequence that the catalog knows, and needs
-//! neither a clock nor a file for that.
+//! A batch is sent again until the cluster has settled it. Its [`Route`] says what is missing of it, and under which sequence,
+//! so each record is stored once. A listener claims its records' names from the catalog, and needs neither a clock nor a file
+//! for that. If it cannot ask in time, its backlog draws a series.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use arrow::array::RecordBatch;
+use host::Priority;
 use layout::{Table, TableId};
-use peer::{Changeover, Error, Peer};
-use tokio::time::{Instant, sleep, timeout};
+use peer::{Changeover, Envelope, Error, Peer};
+use tokio::time::{sleep, timeout};
+use xxhash_rust::xxh3::xxh3_64;
 
+use crate::additions::Additions;
 use crate::counters::{Counters, Loss, Seldom};
+use crate::intake::Heard;
 use crate::own_host::OwnHost;
-use crate::queue::Batches;
-use crate::record::{self, Content, Flow, Record};
-use crate::{dating, trail};
+use crate::record::{self, Content, Flow, Record, Time};
+use crate::spool::{Cargo, Claim, Lane, Name, Opened, Origin, Reports, Route, Source, Spool};
+use crate::{dating, trail, wraps};
 
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 /// Thousands of listeners may be waiting for the same table, and each attempt reads the catalog.
@@ -27,56 +31,164 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// must not fill the queue.
 const WAIT_FOR_TRAIL: Duration = Duration::from_millis(100);
 
-struct Producer {
+/// Work on more records than these would hold up the I/O thread.
+const FEW_RECORDS: u64 = 1000;
+
+pub struct Producer {
     peer: Peer,
-    table: String,
+    spool: Arc<Spool>,
+    source: Arc<Source>,
+    counters: Arc<Counters>,
     /// See [`record::Rows::unkept`]. It is of the latest attempt, since the table may gain columns between two.
     unkept: AtomicUsize,
-    name: String,
+    /// A changeover that cannot change any more, with its table.
+    settled: Option<(TableId, Changeover)>,
+    /// This process's own. `None` if it has yet to claim one, or another has ended it.
+    route: Option<Route>,
     warnings: Seldom,
+    warnings_of_additions: Seldom,
 }
 
-/// How many rows are stored under a sequence, or else the latest sequence, which has other rows or is a later one.
-type Settled = Result<u64, u64>;
+/// A batch's first record, how many it spans, and its id.
+type Batch = (Name, u64, u64);
 
-/// Ends once the queue is closed and empty.
-pub async fn run(
-    peer: Peer,
-    table: String,
-    name: String,
-    mut batches: Batches,
-    trail: Arc<trail::Keeper>,
-    counters: Arc<Counters>,
-) {
-    let (unkept, warnings) = Default::default();
-    let (producer, mut next) = (Producer { peer, table, unkept, name, warnings }, None);
-    let mut settled = None;
-    while let Some(mut batch) = batches.next().await {
-        let mut sequence = match next {
-            Some(sequence) => sequence,
-            None => producer.first_sequence().await,
-        };
-        let started = producer.date(&mut batch, counters.started).await;
-        if batch.iter().filter_map(Record::flow).any(Flow::has_a_final_total) {
-            leave_out_older_flows(&mut batch, producer.changeover(&mut settled).await, started, &counters);
-        }
-        if batch.iter().filter_map(Record::flow).any(Flow::may_need_columns) {
-            producer.make_room_for(&batch).await;
-        }
-        _ = timeout(WAIT_FOR_TRAIL, trail.catch_up()).await;
-        let stored = loop {
-            match settle(sequence, || producer.attempt(&batch, sequence), |error| producer.warn(error)).await
-            {
-                Some(stored) => break stored,
-                // Another process has run as this peer.
-                None => sequence = producer.first_sequence().await,
+impl Producer {
+    pub fn new(peer: Peer, spool: Arc<Spool>, source: Arc<Source>, counters: Arc<Counters>) -> Self {
+        let (unkept, settled, route, warnings, warnings_of_additions) = Default::default();
+        Self { peer, spool, source, counters, unkept, settled, route, warnings, warnings_of_additions }
+    }
+
+    /// Appends all that the lane gets, and never ends. `number` is the listener's place among its peer's. See [`Claim::new`] for `left_at`.
+    pub async fn run(
+        mut self,
+        lane: Arc<Lane>,
+        number: usize,
+        left_at: Option<Name>,
+        trail: Arc<trail::Keeper>,
+    ) {
+        self.route = Some(lane.name_by(self.claim(number, left_at)).await);
+        loop {
+            let mut sent = lane.next().await;
+            let (known, Heard { mut records, .. }) =
+                self.decode(sent.name, sent.records, std::mem::take(&mut sent.chunks)).await;
+            let started = self.date(&mut records).await;
+            _ = timeout(WAIT_FOR_TRAIL, trail.catch_up()).await;
+            if let Some(fates) = self.store((sent.name, sent.records, sent.id), records, started).await {
+                self.spool.note_commit(sent.id);
+                let (records, rest) = (sent.records, lane.committed(sent));
+                self.count(records, known, fates);
+                rest.await;
             }
+        }
+    }
+
+    /// For a file of an earlier run, which had so many sound `records`. `false` if it must be read and sent again.
+    pub async fn store_inherited(
+        &mut self,
+        file: Batch,
+        records: u64,
+        chunks: Vec<Opened>,
+        started_after: Option<Time>,
+    ) -> bool {
+        let (known, Heard { started, records: mut batch }) = self.decode(file.0, file.1, chunks).await;
+        let pace = self.peer.host().wall_clock_pace();
+        // If that run never learned the time, its own clock stands, and its flows are taken for as old as they may be.
+        if let Some(started) = started.map(dating::clock_of) {
+            batch
+                .iter_mut()
+                .for_each(|it| dating::correct(it, |elapsed| dating::time_of(started + elapsed * pace)));
+        }
+        let started = started.or(started_after).map_or(UNIX_EPOCH, dating::clock_of);
+        let fates = self.store(file, batch, started).await;
+        fates.map(|fates| self.count(records, known, fates)).is_some()
+    }
+
+    /// How many of a batch's `span` records are stored. Unless that is all, this process has a route for the rest afterwards.
+    pub async fn stored_of(&mut self, first: Name, span: u64) -> u64 {
+        if !self.route.as_ref().is_some_and(|route| route.leads_to(first)) {
+            let (spool, token) = (&self.spool, self.peer.host().random());
+            self.route =
+                self.persist(|table| async move { spool.take_over(&table, first, span, token).await }).await;
+        }
+        self.route.as_ref().map_or(span, |route| route.stored_from(first))
+    }
+
+    /// `batch` has the records that the route lacks. Returns how many those are, and how many are stored. `None` if somebody
+    /// else has changed the route, and not stored them all.
+    async fn store(
+        &mut self,
+        (first, span, id): Batch,
+        mut batch: Vec<Record>,
+        started: SystemTime,
+    ) -> Option<(u64, u64)> {
+        let Some(route) = self.route.as_ref().filter(|route| route.stored_from(first) < span) else {
+            return Some((0, 0));
         };
-        producer.count_unkept(&counters);
-        next = Some(sequence + 1);
-        counters.stored.inc_by(stored);
-        counters.lose(Loss::Refused, batch.len().saturating_sub(stored as usize));
-        batches.release(batch);
+        let (mut append, mut then) = route.append(first, span);
+        if batch.iter().filter_map(Record::flow).any(Flow::has_a_final_total) {
+            leave_out_older_flows(&mut batch, self.changeover().await, started, &self.counters);
+        }
+        if wraps::has_sightings(&batch) {
+            self.make_room_for_notes(&mut batch, &self.counters).await;
+        }
+        if let Some(mut reports) =
+            self.make_room_for(&mut batch, Origin { batch: id, attempt: append.name }).await
+        {
+            // Only a note can say that an attempt has failed, and a sequel has one from its start.
+            if append.opens_its_series() {
+                self.route = None;
+                if self.stored_of(first, span).await > 0 {
+                    return None;
+                }
+                (append, then) = self.route.as_ref()?.append(first, span);
+                reports.origin.attempt = append.name;
+            }
+            self.spool.keep(&self.source, reports, &self.counters).await;
+        }
+        let (batch, envelope) = (Arc::new(batch), self.spool.envelope(append));
+        let settled = self.settle(&batch, &envelope).await;
+        self.route = settled.is_ok().then_some(then);
+        if self.stored_of(first, span).await < span {
+            return None;
+        }
+        let stored = settled.unwrap_or_else(|unanswered| unanswered.unwrap_or(batch.len() as u64));
+        wraps::settle_overtaken(&batch, &self.peer, &self.source.table, &self.counters).await;
+        self.count_unkept(&self.counters);
+        Some((batch.len() as u64, stored))
+    }
+
+    /// How many rows are stored. If the sequence has gone to other rows, the error has the number of rows in an attempt that got
+    /// no answer. They may be those, since the table may have changed between two attempts.
+    async fn settle(&self, batch: &Arc<Vec<Record>>, envelope: &Envelope) -> Result<u64, Option<u64>> {
+        let (mut pause, mut unanswered) = (pauses(), None);
+        loop {
+            let (sent, outcome) = self.attempt(batch, envelope).await;
+            match outcome.inspect_err(|error| self.warn(error)) {
+                Ok(stored) => return Ok(stored),
+                Err(Error::StaleSequence { .. }) => return Err(unanswered),
+                // After any other error, the attempt will never be committed.
+                Err(Error::NoQuorum) => unanswered = unanswered.or(Some(sent)),
+                Err(_) => {}
+            }
+            pause().await;
+        }
+    }
+
+    /// Of these `records`, so many were `known` to be stored.
+    fn count(&self, records: u64, known: u64, (read, stored): (u64, u64)) {
+        self.counters.lose(Loss::Damaged, records.saturating_sub(known + read) as usize);
+        self.counters.lose(Loss::Refused, read.saturating_sub(stored) as usize);
+        self.counters.stored.inc_by(known + stored);
+    }
+
+    /// How many of a batch's records are stored, and the others.
+    async fn decode(&mut self, first: Name, records: u64, chunks: Vec<Opened>) -> (u64, Heard) {
+        let (known, rest) = Opened::after(chunks, self.stored_of(first, records).await);
+        (known, self.work_on(records, || Heard::decode(rest)).await)
+    }
+
+    async fn work_on<T: Send + 'static>(&self, records: u64, work: impl FnOnce() -> T + Send + 'static) -> T {
+        if records <= FEW_RECORDS { work() } else { self.peer.host().compute(Priority::Normal, work).await }
     }
 }
 
@@ -101,32 +213,9 @@ fn pauses() -> impl FnMut() -> tokio::time::Sleep {
     move || sleep(backoff.next_pause())
 }
 
-/// How many rows of a batch are stored, or `None` if the sequence was taken before the batch was sent. An `attempt` gives
-/// the number of rows that it has sent, and how many the cluster says are stored.
-async fn settle<F>(sequence: u64, attempt: impl Fn() -> F, warn: impl Fn(&Error)) -> Option<u64>
-where
-    F: Future<Output = (u64, Result<u64, Error>)>,
-{
-    let (mut pause, mut unanswered) = (pauses(), None);
-    loop {
-        let (sent, outcome) = attempt().await;
-        match outcome.inspect_err(&warn) {
-            Ok(stored) => return Some(stored),
-            // An earlier attempt was committed. Its rows were other ones, since the table has changed meanwhile.
-            Err(Error::StaleSequence { latest }) if latest == sequence => return unanswered,
-            // Whether an earlier attempt was committed can no longer be told.
-            Err(Error::StaleSequence { .. }) => return unanswered.map(|_| 0),
-            // After any other error, the attempt will never be committed.
-            Err(Error::NoQuorum) => unanswered = unanswered.or(Some(sent)),
-            Err(_) => {}
-        }
-        pause().await;
-    }
-}
-
 impl Producer {
     /// Returns the listener's start, by the cluster's clocks.
-    async fn date(&self, batch: &mut [Record], started: Instant) -> SystemTime {
+    async fn date(&self, batch: &mut [Record]) -> SystemTime {
         let mut pause = pauses();
         let now = loop {
             match self.peer.checked_now().await {
@@ -135,23 +224,23 @@ impl Producer {
             }
             pause().await;
         };
-        let (run_for, pace) = (started.elapsed(), self.peer.host().wall_clock_pace());
+        let (run_for, pace) = (self.counters.started.elapsed(), self.peer.host().wall_clock_pace());
         let time_after = |elapsed| dating::time_of(now - run_for.saturating_sub(elapsed) * pace);
         batch.iter_mut().for_each(|record| dating::correct(record, time_after));
+        *self.counters.witnessed_start.lock() = Some(time_after(Duration::ZERO));
         now - run_for
     }
 
-    /// `settled` is one that cannot change any more, with its table.
-    async fn changeover(&self, settled: &mut Option<(TableId, Changeover)>) -> Changeover {
+    async fn changeover(&mut self) -> Changeover {
         let mut pause = pauses();
         loop {
             let table = self.table().await;
-            if let Some((_, changeover)) = settled.filter(|&(id, _)| id == table.id) {
+            if let Some((_, changeover)) = self.settled.filter(|&(id, _)| id == table.id) {
                 return changeover;
             }
             match self.peer.changeover(&table).await {
                 Ok((changeover, is_final)) => {
-                    *settled = is_final.then_some((table.id, changeover));
+                    self.settled = is_final.then_some((table.id, changeover));
                     return changeover;
                 }
                 Err(error) => self.warn(&error),
@@ -160,16 +249,37 @@ impl Producer {
         }
     }
 
-    /// Has the table get the columns that keep what these records said, if it needs them.
-    async fn make_room_for(&self, batch: &[Record]) {
+    /// Has the table get the columns that keep what these records said, if it needs them. Returns the counts that it still has no
+    /// place for.
+    async fn make_room_for(&self, batch: &mut [Record], origin: Origin) -> Option<Reports> {
+        if !batch.iter().filter_map(Record::flow).any(Flow::may_need_columns) {
+            return None;
+        }
         let mut pause = pauses();
         loop {
             let table = self.table().await;
             if !record::need_more_columns(batch, &table.schema.arrow()) {
-                return;
+                return None;
             }
             match self.peer.add_reported_columns(table).await {
-                Ok(()) => return,
+                Ok(table) => {
+                    return Reports::take(batch, origin, &table, &OwnHost::of(self.peer.net().address()));
+                }
+                Err(error) => self.warn(&error),
+            }
+            pause().await;
+        }
+    }
+
+    /// Has the table get the columns for the notes of narrow totals.
+    async fn make_room_for_notes(&self, batch: &mut [Record], counters: &Counters) {
+        let mut pause = pauses();
+        loop {
+            match self.peer.add_wrap_columns(self.table().await).await {
+                Ok(Some(table)) if !wraps::note::are_kept(&table.schema.arrow()) => {
+                    return wraps::leave_out_open_totals(batch, counters);
+                }
+                Ok(_) => return,
                 Err(error) => self.warn(&error),
             }
             pause().await;
@@ -180,7 +290,7 @@ impl Producer {
     async fn table(&self) -> Arc<Table> {
         let mut pause = pauses();
         loop {
-            match self.peer.table_to_append_to(&self.table).await {
+            match self.peer.table_to_append_to(&self.source.table).await {
                 Ok(table) => return table,
                 Err(error) => self.warn(&error),
             }
@@ -188,32 +298,63 @@ impl Producer {
         }
     }
 
-    async fn first_sequence(&self) -> u64 {
-        first_sequence(|sequence| async move {
-            let mut pause = pauses();
-            loop {
-                match self.append_nothing(&self.table().await, sequence).await {
-                    Ok(rows) => return Ok(rows),
-                    Err(Error::StaleSequence { latest }) => return Err(latest),
-                    Err(error) => self.warn(&error),
-                }
-                pause().await;
+    /// A listener's runs share their series while the table and the catalog's history are the same, so that they leave
+    /// few producers behind. `None` if files have the names that it would get, since an administrator has had their run forgotten.
+    async fn claim(&self, number: usize, left_at: Option<Name>) -> Option<Route> {
+        let listener = (self.table().await.id, number as u64, self.peer.history_of_catalog());
+        let of_series = |nth: u64| async move {
+            let series = xxh3_64(&format::encode(&(listener, nth)));
+            let producer = &self.peer.producer_of_listener(series);
+            let note = self.persist(|table| async move { self.peer.note_of(&table, producer.clone()).await });
+            Claim::new(series, note.await.unwrap_or_default(), left_at)
+        };
+        loop {
+            let Claim { append, route } = Claim::first(of_series).await;
+            if self.spool.may_have_files_from(route.next()) {
+                return None;
             }
-        })
-        .await
+            let token = self.peer.host().random();
+            if self.persist(|table| async move { self.spool.take(&table, append, token).await }).await {
+                return Some(route);
+            }
+        }
     }
 
-    async fn attempt(&self, batch: &[Record], sequence: u64) -> (u64, Result<u64, Error>) {
+    async fn persist<T, F: Future<Output = Result<T, Error>>>(&self, attempt: impl Fn(Arc<Table>) -> F) -> T {
+        let mut pause = pauses();
+        loop {
+            match attempt(self.table().await).await {
+                Ok(outcome) => return outcome,
+                Err(error) => self.warn(&error),
+            }
+            pause().await;
+        }
+    }
+
+    async fn attempt(&self, batch: &Arc<Vec<Record>>, envelope: &Envelope) -> (u64, Result<u64, Error>) {
         let table = self.table().await;
-        let own_host = OwnHost::of(self.peer.net().address());
-        let record::Rows { rows, misfit, unkept } = record::rows(batch, &table.schema.arrow(), &own_host);
+        let (own_host, target) = (OwnHost::of(self.peer.net().address()), table.clone());
+        let (records, source) = (batch.clone(), self.source.clone());
+        let make = move || match &source.cargo {
+            Cargo::Records(additions) => record::rows(&records, &target, &own_host, additions),
+            Cargo::Reports => record::rows(&records, &target, &own_host, &Additions::default()),
+        };
+        let record::Rows { rows, misfit, unfilled, unkept } = self.work_on(batch.len() as u64, make).await;
+        if let Some(column) = unfilled.filter(|_| self.warnings_of_additions.is_due()) {
+            tracing::warn!(
+                table = self.source.table,
+                column,
+                "a column in a listener's `columns` or `fields` is missing, or cannot hold its value; the rows are \
+                 stored without it"
+            );
+        }
         self.unkept.store(unkept, Relaxed);
         misfit.into_iter().for_each(|why| self.warn(&Error::BadRows(why.to_string())));
         let open = self.peer.without_closed_times(&table, &rows);
         if open.num_rows() < rows.num_rows() {
             self.warn(&Error::BadRows("a record's time is before the table's retained_from".into()));
         }
-        let outcome = match self.append(&table, open.clone(), sequence).await {
+        let outcome = match self.append(&table, open.clone(), envelope).await {
             // More times have been closed meanwhile. The next attempt leaves those out.
             Err(error @ Error::BadRows(_))
                 if self.peer.without_closed_times(&table, &open).num_rows() < open.num_rows() =>
@@ -223,19 +364,15 @@ impl Producer {
             Err(error @ (Error::BadRows(_) | Error::TooLarge(_))) => {
                 self.warn(&error);
                 // An earlier attempt may have been committed, or be on its way. This settles it.
-                self.append_nothing(&table, sequence).await
+                self.append(&table, RecordBatch::new_empty(table.schema.arrow()), envelope).await
             }
             outcome => outcome,
         };
         (open.num_rows() as u64, outcome)
     }
 
-    async fn append(&self, table: &Arc<Table>, rows: RecordBatch, sequence: u64) -> Result<u64, Error> {
-        Ok(self.peer.append(table, rows, Some((self.name.clone(), sequence))).await?.rows)
-    }
-
-    async fn append_nothing(&self, table: &Arc<Table>, sequence: u64) -> Result<u64, Error> {
-        self.append(table, RecordBatch::new_empty(table.schema.arrow()), sequence).await
+    async fn append(&self, table: &Arc<Table>, rows: RecordBatch, envelope: &Envelope) -> Result<u64, Error> {
+        Ok(self.peer.append_in(table, rows, envelope).await?.rows)
     }
 
     fn count_unkept(&self, counters: &Counters) {
@@ -243,76 +380,17 @@ impl Producer {
         counters.lose(Loss::NoColumn, flows);
         if flows > 0 && counters.is_warning_due(Loss::NoColumn) {
             tracing::warn!(
-                table = self.table,
+                table = self.source.table,
                 flows,
-                "what exporters report of flows is lost, because the table has no place for it and the cluster cannot \
-                 make one; add the columns that `shardcount schema flows` has, such as reported_bytes"
+                "what exporters report of flows is lost, because the table's reported_ columns cannot hold it; give \
+                 them the types that `shardcount schema flows` has"
             );
         }
     }
 
     fn warn(&self, error: &Error) {
         if self.warnings.is_due() {
-            tracing::warn!(table = self.table, code = error.code(), %error, "a listener cannot append");
-        }
-    }
-}
-
-/// One that no earlier run has sent rows under. Each run sends them only under the sequence after a committed one.
-async fn first_sequence<F: Future<Output = Settled>>(append_nothing: impl Fn(u64) -> F) -> u64 {
-    // The refusal of the lowest sequence names the latest.
-    let mut latest = append_nothing(0).await.err().unwrap_or(0);
-    loop {
-        // The one after it may still be on its way from before the restart. This shuts it out, or shows that it came.
-        let next = latest + 1;
-        match append_nothing(next).await {
-            Err(later) if later > next => latest = later,
-            Ok(_) | Err(_) => return next + 1,
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::cell::{Cell, RefCell};
-    use std::future::ready;
-
-    use super::*;
-
-    /// Each run ends while its first batch is on its way to the catalog, where it arrives during the next run.
-    #[tokio::test]
-    async fn no_run_takes_the_sequence_of_a_batch_that_outlasts_a_restart() {
-        for arrives_at_step in 0..3 {
-            let (latest, with_rows, mut on_its_way) = (Cell::new(7), Cell::new(7), 8);
-            for _ in 0..3 {
-                let step = Cell::new(0);
-                let append_nothing = |sequence| {
-                    if step.replace(step.get() + 1) == arrives_at_step && latest.get() < on_its_way {
-                        latest.set(on_its_way);
-                        with_rows.set(on_its_way);
-                    }
-                    latest.set(latest.get().max(sequence));
-                    let is_stale = latest.get() > sequence || with_rows.get() == sequence;
-                    ready(if is_stale { Err(latest.get()) } else { Ok(0) })
-                };
-                let first = first_sequence(append_nothing).await;
-                assert!(first > on_its_way && first > latest.get());
-                on_its_way = first;
-            }
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_batch_that_may_have_been_committed_gets_no_second_sequence() {
-        let stale = |latest| Error::StaleSequence { latest };
-        for (errors, expected) in [
-            (vec![Error::NoQuorum, stale(5)], Some(10)),
-            (vec![Error::NoQuorum, Error::TooFewPeers, stale(9)], Some(0)),
-            (vec![Error::TooFewPeers, stale(5)], None),
-        ] {
-            let errors = RefCell::new(errors.into_iter());
-            let attempt = || ready((10, Err(errors.borrow_mut().next().unwrap())));
-            assert_eq!(settle(5, attempt, |_| ()).await, expected);
+            tracing::warn!(table = self.source.table, code = error.code(), %error, "a listener cannot append");
         }
     }
 }

@@ -16,6 +16,11 @@ impl Rate {
         (1..=of).contains(&taken).then_some(Self { taken, of })
     }
 
+    /// Whether [`Self::new`] could have made it.
+    pub fn is_sound(self) -> bool {
+        Self::new(self.taken, self.of).is_some()
+    }
+
     pub fn one_in(packets: impl Into<u64>) -> Option<Self> {
         Self::new(1, packets.into())
     }

@@ -34,6 +34,7 @@ use crate::queue::Queue;
 use crate::record::{Content, Record};
 use crate::saved::ExportersFile;
 use crate::trail::Trail;
+use crate::wraps::SavedWraps;
 use crate::{Listener, Protocol};
 
 const LARGEST_DATAGRAM: usize = 1 << 16;
@@ -54,6 +55,7 @@ struct Receiver {
     queue: Queue,
     counters: Arc<Counters>,
     peer: Peer,
+    wraps: Option<Arc<SavedWraps>>,
     stopping: CancellationToken,
     /// When it noticed that it is stopping.
     stopped: OnceLock<Instant>,
@@ -62,7 +64,7 @@ struct Receiver {
 /// Opens the socket, and leaves the reading of it to `runtime`. Only a listener for NetFlow has `exporters`.
 pub fn start(
     listener: Listener,
-    exporters: Option<(ExportersFile, Exporters)>,
+    exporters: Option<(ExportersFile, Exporters, Arc<SavedWraps>)>,
     trail: Arc<Trail>,
     queue: Queue,
     peer: Peer,
@@ -70,9 +72,10 @@ pub fn start(
     runtime: &Handle,
 ) -> io::Result<Arc<Counters>> {
     let (_inside, address, protocol) = (runtime.enter(), listener.listen, listener.protocol);
+    let (exporters, wraps) = exporters.map(|(file, exporters, wraps)| ((file, exporters), wraps)).unzip();
     let receiver = |inode| {
-        let counters = Arc::new(Counters::new(&listener, inode, trail));
-        Receiver { listener, queue, counters, peer, stopping, stopped: OnceLock::new() }
+        let counters = Arc::new(Counters::new(protocol, address, inode, trail));
+        Receiver { listener, queue, counters, peer, wraps, stopping, stopped: OnceLock::new() }
     };
     if protocol == Protocol::SyslogTcp {
         let socket = std::net::TcpListener::bind(address)?;
@@ -97,6 +100,9 @@ impl Receiver {
         let ((mut file, exporters), mut buffer) = (exporters.unzip(), vec![0; LARGEST_DATAGRAM]);
         let mut parser = exporters.map_or_else(|| Parser::new(self.listener.protocol), Parser::Netflow);
         let mut duplicates = Duplicates::new(self.counters.trail.clone());
+        if let Some(wraps) = &self.wraps {
+            wraps.settle().await;
+        }
         let mut tick = pin!(sleep_until(self.peer.host().next_tick()));
         loop {
             if let (Some(file), Parser::Netflow(exporters)) = (&mut file, &mut parser) {
@@ -126,6 +132,7 @@ impl Receiver {
             *self.counters.missed.lock() = parser.missed();
         }
         drop(socket);
+        self.wraps.iter().for_each(|wraps| wraps.close());
         if let (Some(file), Parser::Netflow(exporters)) = (file, &mut parser) {
             file.close(exporters, self.counters.started.elapsed()).await;
         }
@@ -263,11 +270,15 @@ impl Receiver {
         // No bytes are known to make a parser panic. If some do, they must not end the peer.
         let parsed = catch_unwind(AssertUnwindSafe(|| parser.parse(bytes, arrival)));
         let parsed = parsed.unwrap_or_else(|_| vec![Err(Loss::Malformed)]).into_iter();
-        let records: Vec<_> = parsed
+        let mut records: Vec<_> = parsed
             .filter_map(|one| one.map_err(|why| self.counters.lose_one(why, sender.ip())).ok())
             .collect();
-        for record in &records {
-            let Content::Flow(flow) = &record.content else { continue };
+        for record in &mut records {
+            let Content::Flow(flow) = &mut record.content else { continue };
+            if let Some(wraps) = self.wraps.as_ref().filter(|_| flow.sighting.is_some()) {
+                let forgotten = wraps.correct(flow, time.micros(), self.peer.host().random());
+                (0..forgotten).for_each(|_| self.counters.lose_one(Loss::TooManyTotals, sender.ip()));
+            }
             flow.loss.into_iter().for_each(|why| self.counters.lose_one(why, sender.ip()));
             if flow.is_deferred() {
                 self.counters.deferred.inc();

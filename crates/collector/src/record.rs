@@ -1,20 +1,25 @@
 //! What a message is parsed into, and how a batch of those becomes the rows of a table.
 
+use std::borrow::Cow;
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray, Int64Array, RecordBatch, StringArray, new_null_array};
 use arrow::compute::{cast, filter};
-use arrow::datatypes::{DataType, Schema, SchemaRef};
+use arrow::datatypes::{DataType, Schema};
+use layout::Table;
+use serde::{Deserialize, Serialize};
 
+use crate::additions::{Additions, Further};
 use crate::changeover::Began;
 use crate::count::Meaning;
 use crate::counters::Loss;
 use crate::dating::Supplied;
 use crate::own_host::OwnHost;
+use crate::wraps::{Sighting, note};
 
 /// Microseconds since 1970, in the years 1 to 9999.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Time(i64);
 
 impl Time {
@@ -27,7 +32,8 @@ impl Time {
     }
 }
 
-#[derive(Debug, PartialEq)]
+/// It is stored in the spool, so a change to it or to its parts changes that format.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub struct Record {
     pub time: Time,
     pub supplied: Supplied,
@@ -35,18 +41,18 @@ pub struct Record {
     pub content: Content,
 }
 
-#[derive(Debug, PartialEq)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Content {
     Message(Message),
     Flow(Flow),
 }
 
 /// `tables/syslog.sql` explains the fields.
-#[derive(Debug, Default, PartialEq)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Message {
     pub host: Option<String>,
-    pub facility: &'static str,
-    pub severity: &'static str,
+    pub facility: Cow<'static, str>,
+    pub severity: Cow<'static, str>,
     pub app: Option<String>,
     pub pid: Option<String>,
     pub msgid: Option<String>,
@@ -55,7 +61,7 @@ pub struct Message {
 }
 
 /// `tables/flows.sql` explains the fields. Each type fits its column there, so no flow can spoil a batch.
-#[derive(Debug, Default, PartialEq)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Flow {
     pub in_interface: Option<u32>,
     pub out_interface: Option<u32>,
@@ -82,12 +88,16 @@ pub struct Flow {
     pub meanings: [Option<Meaning>; 2],
     pub reported_out_bytes: Option<i64>,
     pub reported_out_packets: Option<i64>,
+    pub further: Further,
     /// Why something that was reported may count in no row. It is not stored, nor are the rest.
+    #[serde(skip)]
     pub loss: Option<Loss>,
     /// Whether the outgoing counts may be of replies that no row counts.
     pub is_undeclared: bool,
     pub began: Began,
     pub is_counted_in_part: bool,
+    /// Only with a narrow total. The row has a note of it.
+    pub sighting: Option<Box<Sighting>>,
 }
 
 impl Flow {
@@ -102,6 +112,15 @@ impl Flow {
             has_packets && self.packets.unwrap_or(0) == 0 && self.reported_packets > Some(0),
             has_bytes && self.reported_out_bytes > Some(0) && self.is_undeclared,
         ]
+    }
+
+    /// Which of its reported bytes, packets and outgoing bytes are lost unless the table gets more columns.
+    pub fn homeless(&self, schema: &Schema) -> [bool; 3] {
+        let (needs, lacks, unscaled) =
+            (self.needs(COUNTS.map(|name| has(schema, name))), lacks(schema), self.unscaled());
+        let is_unscaled =
+            |at: usize| unscaled.get(at).is_some_and(Option::is_some) && !has(schema, REPORTED[at]);
+        [0, 1, 2].map(|at| needs[at] && lacks[at] && !is_unscaled(at))
     }
 
     /// The way back, without counts or flags.
@@ -140,19 +159,22 @@ impl Record {
                     .map(String::capacity)
                     .sum()
             }
-            Content::Flow(_) => 0,
+            Content::Flow(flow) => {
+                let further = flow.further.iter().map(|it| size_of_val(it) + it.1.len());
+                flow.sighting.as_deref().map_or(0, size_of_val) + further.sum::<usize>()
+            }
         };
         size_of::<Self>() + beside
     }
 
-    fn text(&self, column: &str, own_host: &OwnHost) -> Option<String> {
+    pub fn text(&self, column: &str, own_host: &OwnHost) -> Option<String> {
         match (&self.content, column) {
             (Content::Message(_), "sender") | (Content::Flow(_), "exporter") => {
                 Some(own_host.name_of(self.sender))
             }
             (Content::Message(message), "host") => message.host.clone(),
-            (Content::Message(message), "facility") => Some(message.facility.into()),
-            (Content::Message(message), "severity") => Some(message.severity.into()),
+            (Content::Message(message), "facility") => Some(message.facility.to_string()),
+            (Content::Message(message), "severity") => Some(message.severity.to_string()),
             (Content::Message(message), "app") => message.app.clone(),
             (Content::Message(message), "pid") => message.pid.clone(),
             (Content::Message(message), "msgid") => message.msgid.clone(),
@@ -172,7 +194,7 @@ impl Record {
         }
     }
 
-    fn number(&self, column: &str) -> Option<i64> {
+    pub fn number(&self, column: &str) -> Option<i64> {
         match (&self.content, column) {
             (_, "ts") => Some(self.time.0),
             (Content::Flow(flow), "in_interface") => flow.in_interface.map(i64::from),
@@ -225,6 +247,8 @@ pub struct Rows {
     pub rows: RecordBatch,
     /// Why, if that is not all of them.
     pub misfit: Option<Misfit>,
+    /// One of the added columns that the table lacks, or that could not hold a value.
+    pub unfilled: Option<String>,
     /// How many of those rows lack something that their flow's record said, and that their counts do not show.
     pub unkept: usize,
 }
@@ -233,18 +257,24 @@ fn has(schema: &Schema, column: &str) -> bool {
     schema.column_with_name(column).is_some()
 }
 
+/// Which of [`REPORTED`] the table cannot keep.
+fn lacks(schema: &Schema) -> [bool; 3] {
+    // Columns are added one by one, so another listener may be halfway. A count says little without its meaning.
+    REPORTED.map(|name| !has(schema, name) || !has(schema, "reported_as"))
+}
+
 /// Whether a record has said something that only a column which the table lacks could keep.
 pub fn need_more_columns(records: &[Record], schema: &Schema) -> bool {
-    // Columns are added one by one, so another listener may be halfway. A count says little without its meaning.
-    let lacks = REPORTED.map(|name| !has(schema, name) || !has(schema, "reported_as"));
-    let counts = COUNTS.map(|name| has(schema, name));
+    let (lacks, counts) = (lacks(schema), COUNTS.map(|name| has(schema, name)));
     let mut needs =
         records.iter().filter_map(Record::flow).flat_map(|flow| flow.needs(counts).into_iter().zip(lacks));
     needs.any(|(needs, lacks)| needs && lacks)
 }
 
 /// Columns are matched by name. One that the records know nothing of is NULL.
-pub fn rows(records: &[Record], schema: &SchemaRef, own_host: &OwnHost) -> Rows {
+pub fn rows(records: &[Record], table: &Table, own_host: &OwnHost, additions: &Additions) -> Rows {
+    let schema = &table.schema.arrow();
+    let mut unfilled = additions.columns().find(|name| !has(schema, name)).cloned();
     let (mut fits, mut misfit, mut columns) = (vec![true; records.len()], None, Vec::new());
     for field in schema.fields() {
         let (name, ty) = (field.name(), field.data_type());
@@ -254,13 +284,19 @@ pub fn rows(records: &[Record], schema: &SchemaRef, own_host: &OwnHost) -> Rows 
                 let count = |it: &Record| it.number(name).or_else(|| it.flow()?.unscaled()[unit]);
                 Arc::new(records.iter().map(count).collect::<Int64Array>())
             }
-            None => values(records, name, own_host),
+            None => note::column(records, name, (table.id, schema), own_host, additions)
+                .unwrap_or_else(|| values(records, name, own_host)),
         };
-        let is_essential = !FILLED_IF_THEY_FIT.contains(&name.as_str());
+        let added = additions.values(records, name, ty);
+        let (is_added, given) = (added.is_some(), added.unwrap_or(given));
+        let is_essential = !is_added && !FILLED_IF_THEY_FIT.contains(&name.as_str());
         // What cannot be cast becomes NULL.
         let may_cast = !TIMES.contains(&name.as_str()) || matches!(ty, DataType::Timestamp(..));
         let column = cast(&given, ty).ok().filter(|_| may_cast);
         let column = column.unwrap_or_else(|| new_null_array(ty, records.len()));
+        if is_added && column.null_count() > given.null_count() {
+            unfilled = Some(name.clone());
+        }
         for (row, fits) in fits.iter_mut().enumerate() {
             if column.is_null(row) && (given.is_valid(row) && is_essential || !field.is_nullable()) {
                 *fits = false;
@@ -284,7 +320,7 @@ pub fn rows(records: &[Record], schema: &SchemaRef, own_host: &OwnHost) -> Rows 
     let fits = BooleanArray::from(fits);
     let columns = columns.iter().map(|column| filter(column, &fits)).collect::<Result<_, _>>();
     let rows = columns.and_then(|columns| RecordBatch::try_new(schema.clone(), columns));
-    Rows { rows: rows.expect("the rows that are left fit the schema"), misfit, unkept }
+    Rows { rows: rows.expect("the rows that are left fit the schema"), misfit, unfilled, unkept }
 }
 
 fn values(records: &[Record], name: &str, own_host: &OwnHost) -> ArrayRef {

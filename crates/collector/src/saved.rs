@@ -88,6 +88,16 @@ pub fn parse<T: DeserializeOwned>(kind: Kind<T>, bytes: &[u8]) -> Result<Option<
     Ok(Some((kind.decode(u32::from_le_bytes(version), value)?, rest)))
 }
 
+/// Afterwards the file of this name has these bytes, or its old ones.
+pub fn replace(disk: &dyn Disk, name: &str, bytes: &[u8]) -> io::Result<Arc<dyn File>> {
+    let draft = format!("{name}.new");
+    let file = disk.create(&draft)?;
+    // A draft that is left would keep the disk full for everybody.
+    file.write_at(bytes, 0).and_then(|()| file.sync()).inspect_err(|_| _ = disk.remove(&draft))?;
+    disk.rename(&draft, name)?;
+    disk.sync_dir(name.rsplit_once('/').map_or("", |(directory, _)| directory)).map(|()| file)
+}
+
 impl SavedFile {
     pub fn new(listener: &Listener, extension: &str, host: &Host) -> Self {
         let name = format!("{DIRECTORY}/{}.{extension}", stem(listener));
@@ -149,14 +159,7 @@ impl Writer {
     }
 
     pub fn replace(self, bytes: Vec<u8>) {
-        self.write(move |disk, name, _| {
-            let draft = format!("{name}.new");
-            let file = disk.create(&draft)?;
-            // A draft that is left would keep the disk full for everybody.
-            file.write_at(&bytes, 0).and_then(|()| file.sync()).inspect_err(|_| _ = disk.remove(&draft))?;
-            disk.rename(&draft, name)?;
-            disk.sync_dir(DIRECTORY).map(|()| Some((file, bytes.len())))
-        });
+        self.write(move |disk, name, _| replace(disk, name, &bytes).map(|file| Some((file, bytes.len()))));
     }
 
     fn write(self, write: impl FnOnce(&dyn Disk, &str, Open) -> io::Result<Open> + Send + 'static) {

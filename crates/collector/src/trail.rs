@@ -1,4 +1,4 @@
-//! What a listener's next run must know of this one's last moments: how many records were not committed yet, and which
+//! What a listener's next run must know of this one's last moments: how many records were in memory alone, and which
 //! datagrams have come.
 //!
 //! A step is appended soon after each change and before each append, and is not synced. A datagram is named by a hash of its
@@ -36,7 +36,7 @@ pub struct Step {
 /// The side of the trail that the socket's thread sees.
 #[derive(Default)]
 pub struct Trail {
-    /// The records that the last run had received and not seen committed when it ended.
+    /// The records that the last run had in memory alone when it ended.
     pub left_queued: u64,
     /// The last run's latest datagrams.
     inherited: HashSet<u64>,
@@ -61,7 +61,7 @@ impl Trail {
             tracing::warn!(
                 file = file.name(),
                 records,
-                "a listener's last run ended before it had committed all its records"
+                "a listener's last run ended before it had committed or spooled all its records"
             );
         }
         Ok(trail)
@@ -100,8 +100,8 @@ impl Keeper {
         Arc::new(Self { file, saved: counters.trail.left_queued.into(), counters })
     }
 
-    /// Writes the trail for as long as `delivery` runs.
-    pub async fn keep(self: Arc<Self>, delivery: impl Future<Output = ()>) {
+    /// Writes the trail for as long as `intake` runs.
+    pub async fn keep(self: Arc<Self>, intake: impl Future<Output = ()>) {
         let steps = async {
             loop {
                 self.step();
@@ -112,7 +112,7 @@ impl Keeper {
             }
         };
         tokio::select! {
-            () = delivery => {}
+            () = intake => {}
             () = steps => {}
         }
         self.catch_up().await;

@@ -26,6 +26,7 @@ CREATE TABLE IF NOT EXISTS flows (
     reported_bytes       BIGINT,      -- as the record has it, whether or not it counts in bytes
     reported_packets     BIGINT,
     reported_as          VARCHAR,     -- 'delta', a running 'total', an ended flow's 'final' total, an 'idle' one's, or a firewall's 'update'
+                                      -- A row that corrects a wrapped total has 'wraps' or 'withdrawn'
     reported_out_bytes   BIGINT,      -- what the record says went out, unless that is declared to be the replies
     reported_out_packets BIGINT,
     FAMILY volume (exporter, in_interface, out_interface, protocol, dst_port, bytes, packets, sampling, direction, tos,

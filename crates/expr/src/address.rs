@@ -8,10 +8,14 @@ use std::net::{IpAddr, Ipv4Addr};
 use std::str::FromStr;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, StringArray};
+use arrow::array::{ArrayRef, AsArray, NullBufferBuilder, StringArray};
+use arrow::buffer::OffsetBuffer;
 use ipnet::IpNet;
 
 use crate::{Error, Result, ValueType, conform};
+
+/// A one in each byte.
+const ONES: u64 = u64::MAX / 255;
 
 #[derive(Clone, Copy)]
 pub struct Address(pub IpNet);
@@ -40,25 +44,63 @@ impl Address {
 
     /// As a value of `ty`. A `cidr` has no bits beyond its network's.
     pub fn held(self, ty: ValueType) -> String {
-        let value = if ty == ValueType::Cidr { self.0.trunc() } else { self.0 };
-        let mut held = String::with_capacity(if value.addr().is_ipv4() { 19 } else { 67 });
-        held.push(if value.addr().is_ipv4() { '4' } else { '6' });
-        push_address(value.network(), &mut held);
-        push_hex(&[value.prefix_len()], &mut held);
-        push_address(value.addr(), &mut held);
-        held
+        let mut held = Vec::new();
+        self.push_held(ty, &mut held);
+        String::from_utf8(held).expect("digits are ASCII")
     }
 
+    #[inline(always)]
+    fn push_held(self, ty: ValueType, held: &mut Vec<u8>) {
+        let (bits, is_network) = (u32::from(self.0.prefix_len()), ty == ValueType::Cidr);
+        match self.0.addr() {
+            IpAddr::V4(address) => {
+                let network = address.to_bits() & !u32::MAX.unbounded_shr(bits);
+                let address = if is_network { network } else { address.to_bits() };
+                held.extend_from_slice(&spelled::<19>(b'4', &[network], bits, &[address]));
+            }
+            IpAddr::V6(address) => {
+                let network = address.to_bits() & !u128::MAX.unbounded_shr(bits);
+                let address = if is_network { network } else { address.to_bits() };
+                let [network, address] =
+                    [network, address].map(|all| [96, 64, 32, 0].map(|it| (all >> it) as u32));
+                held.extend_from_slice(&spelled::<67>(b'6', &network, bits, &address));
+            }
+        }
+    }
+
+    /// An array of `ty`.
+    pub fn array(rows: impl Iterator<Item = Result<Option<Self>>>, ty: ValueType) -> Result<ArrayRef> {
+        let (mut held, mut ends) = (Vec::with_capacity(32 * rows.size_hint().0), vec![0]);
+        let mut nulls = NullBufferBuilder::new(0);
+        ends.reserve(rows.size_hint().0);
+        for row in rows {
+            let address = row?;
+            address.inspect(|address| address.push_held(ty, &mut held));
+            nulls.append(address.is_some());
+            ends.push(i32::try_from(held.len()).map_err(|_| Error::TooLarge)?);
+        }
+        Ok(Arc::new(StringArray::try_new(OffsetBuffer::new(ends.into()), held.into(), nulls.finish())?))
+    }
+
+    #[inline]
     pub fn from_held(held: &str) -> Result<Self> {
         let read = || {
-            let (bits, address) = held.get(held.len().checked_sub(1)? / 2..)?.split_at_checked(2)?;
-            let address = match held.starts_with('4') {
-                true => IpAddr::V4(u32::from_str_radix(address, 16).ok()?.into()),
-                false => IpAddr::V6(u128::from_str_radix(address, 16).ok()?.into()),
+            let (&[high, low], address) =
+                held.as_bytes().get(held.len().checked_sub(1)? / 2..)?.split_first_chunk()?;
+            let address = match (held.starts_with('4'), address.as_chunks()) {
+                (true, (&[digits], [])) => IpAddr::V4(from_hex(digits)?.into()),
+                (false, (parts @ [_, _, _, _], [])) => {
+                    let append = |high: u128, &digits| Some(high << 32 | u128::from(from_hex(digits)?));
+                    IpAddr::V6(parts.iter().try_fold(0, append)?.into())
+                }
+                _ => return None,
             };
-            IpNet::new(address, u8::from_str_radix(bits, 16).ok()?).ok()
+            IpNet::new(address, from_hex([b'0', b'0', b'0', b'0', b'0', b'0', high, low])? as u8).ok()
         };
-        read().map(Self).ok_or(Error::Mismatch)
+        match read() {
+            Some(address) => Ok(Self(address)),
+            None => Err(Error::Mismatch),
+        }
     }
 
     /// A `cidr` may leave out more than an `inet`, and may have no bits beyond its network's.
@@ -95,26 +137,51 @@ impl Address {
     }
 }
 
-fn push_address(address: IpAddr, text: &mut String) {
-    match address {
-        IpAddr::V4(v4) => push_hex(&v4.octets(), text),
-        IpAddr::V6(v6) => push_hex(&v6.octets(), text),
+#[inline(always)]
+fn spelled<const N: usize>(family: u8, network: &[u32], bits: u32, address: &[u32]) -> [u8; N] {
+    let mut text = [family; N];
+    // The network's digits then cover the zeros before the last two.
+    text[N / 2 - 6..][..8].copy_from_slice(&hex(bits));
+    for (start, parts) in [(1, network), (N / 2 + 2, address)] {
+        text[start..].as_chunks_mut().0.iter_mut().zip(parts).for_each(|(digits, &part)| *digits = hex(part));
     }
+    text
 }
 
-fn push_hex(bytes: &[u8], text: &mut String) {
-    let digits = bytes.iter().flat_map(|byte| [byte >> 4, byte & 15]);
-    text.extend(digits.map(|digit| char::from(b"0123456789abcdef"[usize::from(digit)])));
+/// All eight digits at once, each in a byte of one word.
+#[inline]
+fn hex(number: u32) -> [u8; 8] {
+    let halves = (u64::from(number) | u64::from(number) << 16) & 0x0000_ffff_0000_ffff;
+    let bytes = (halves | halves << 8) & 0x00ff_00ff_00ff_00ff;
+    let digits = (bytes | bytes << 4) & (15 * ONES);
+    let letters = (digits + 6 * ONES) >> 4 & ONES;
+    (digits + u64::from(b'0') * ONES + letters * u64::from(b'a' - b'0' - 10)).to_be_bytes()
 }
 
-fn small_number(digits: &str) -> Option<u8> {
-    digits.parse().ok().filter(|_| !digits.starts_with('+'))
+/// The reverse of [`hex`].
+#[inline]
+fn from_hex(text: [u8; 8]) -> Option<u32> {
+    let word = u64::from_be_bytes(text);
+    let digits = (word & (15 * ONES)) + 9 * (word >> 6 & ONES);
+    let bytes = (digits | digits >> 4) & 0x00ff_00ff_00ff_00ff;
+    let halves = (bytes | bytes >> 8) & 0x0000_ffff_0000_ffff;
+    let number = (halves | halves >> 16) as u32;
+    (hex(number) == text).then_some(number)
+}
+
+#[inline]
+fn small_number(digits: &[u8]) -> Option<u8> {
+    let append = |high: u8, digit: &u8| {
+        high.checked_mul(10)?.checked_add(digit.is_ascii_digit().then(|| digit - b'0')?)
+    };
+    digits.iter().try_fold(0, append).filter(|_| !digits.is_empty())
 }
 
 /// An IPv4 address that may lack its last octets, and how many it has.
+#[inline]
 fn octets(text: &str) -> Option<(Ipv4Addr, usize)> {
     let (mut octets, mut count) = ([0; 4], 0);
-    for part in text.split('.') {
+    for part in text.as_bytes().split(|&byte| byte == b'.') {
         *octets.get_mut(count)? = small_number(part)?;
         count += 1;
     }
@@ -127,7 +194,7 @@ impl FromStr for Address {
     fn from_str(text: &str) -> Result<Self> {
         let read = || {
             let (start, bits) = match text.split_once('/') {
-                Some((start, bits)) => (start, Some(small_number(bits)?)),
+                Some((start, bits)) => (start, Some(small_number(bits.as_bytes())?)),
                 None => (text, None),
             };
             let address = match octets(start) {
@@ -163,4 +230,20 @@ pub fn show_addresses(addresses: &ArrayRef, ty: ValueType) -> Result<ArrayRef> {
         let is_host = ty == ValueType::Inet && address.0.prefix_len() == address.0.max_prefix_len();
         if is_host { address.host() } else { address.to_string() }
     })
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #[test]
+    fn an_address_is_held_as_its_network_its_length_and_itself(address: IpAddr, bits in 0..=128u8) {
+        let value = IpNet::new(address, if address.is_ipv4() { bits % 33 } else { bits }).unwrap();
+        for (ty, value_of_ty) in [(ValueType::Inet, value), (ValueType::Cidr, value.trunc())] {
+            let expected = match value_of_ty {
+                IpNet::V4(it) => format!("4{:08x}{:02x}{:08x}", it.network().to_bits(), it.prefix_len(), it.addr().to_bits()),
+                IpNet::V6(it) => format!("6{:032x}{:02x}{:032x}", it.network().to_bits(), it.prefix_len(), it.addr().to_bits()),
+            };
+            assert_eq!(Address(value).held(ty), expected);
+            assert_eq!(Address::from_held(&expected).unwrap().0, value_of_ty);
+        }
+    }
 }

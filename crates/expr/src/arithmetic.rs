@@ -20,6 +20,9 @@ pub(super) fn binary(
     if ty == ValueType::Double {
         return doubles(how, &left.spread(rows)?, &right.spread(rows)?);
     }
+    if let Some(quotients) = divide_as_doubles(how, left, right, rows) {
+        return cast::conform(&quotients, ty);
+    }
     let is_safe = cannot_wrap(how, left, right) == Some(true);
     let kernel = match how {
         Arithmetic::Add if is_safe => numeric::add_wrapping,
@@ -35,13 +38,39 @@ pub(super) fn binary(
     cast::conform(&kernel(left, right)?, ty)
 }
 
+/// A quotient or a remainder of small integers, several times sooner than by their own division. A quotient that is not
+/// whole is too far from any integer to be rounded to it.
+fn divide_as_doubles(how: Arithmetic, left: &Value, right: &Value, rows: usize) -> Option<ArrayRef> {
+    let are_small = || Some(largest(left)?.max(largest(right)?) < 1 << 51);
+    (matches!(how, Arithmetic::Divide | Arithmetic::Remainder) && are_small()?).then_some(())?;
+    let [left, right] = [left.spread(rows).ok()?, right.spread(rows).ok()?];
+    let [left, right] = [&left, &right].map(|array| array.as_primitive::<Int64Type>());
+    let is_zero = |row| right.value(row) == 0 && right.is_valid(row);
+    if right.values().contains(&0) && (0..rows).any(is_zero) {
+        return None;
+    }
+    // Vectors cannot convert 64 bits. But the low bits of this double count in ones, so adding to it does that.
+    const ONES: f64 = (3u64 << 51) as f64;
+    let double = |number: i64| f64::from_bits(ONES.to_bits().wrapping_add_signed(number)) - ONES;
+    let whole = |double: f64| (double.trunc() + ONES).to_bits().wrapping_sub(ONES.to_bits()) as i64;
+    // A NULL's divisor may be zero.
+    let quotient = |a: i64, b: i64| if b == 0 { 0 } else { whole(double(a) / double(b)) };
+    let results: Int64Array = match how {
+        Arithmetic::Divide => arity::binary(left, right, quotient),
+        _ => arity::binary(left, right, |a, b| a - quotient(a, b) * b),
+    }
+    .ok()?;
+    Some(Arc::new(results))
+}
+
+/// Of the sizes of some integers, and at most twice too great. Vectors find it several times sooner than the greatest.
+fn largest(value: &Value) -> Option<i64> {
+    let values = value.array.as_primitive_opt::<Int64Type>()?.values();
+    values.iter().fold(0i64, |bits, value| bits | (value ^ value >> 63)).checked_add(1)
+}
+
 /// Checks once for all rows, so that the loop itself can be vectorised.
 fn cannot_wrap(how: Arithmetic, left: &Value, right: &Value) -> Option<bool> {
-    let largest = |value: &Value| {
-        // At most twice too great. Vectors find it several times sooner than the greatest.
-        let values = value.array.as_primitive_opt::<Int64Type>()?.values();
-        values.iter().fold(0i64, |bits, value| bits | (value ^ value >> 63)).checked_add(1)
-    };
     let combine = if how == Arithmetic::Multiply { i64::checked_mul } else { i64::checked_add };
     Some(combine(largest(left)?, largest(right)?).is_some())
 }
@@ -65,6 +94,12 @@ fn doubles(how: Arithmetic, left: &ArrayRef, right: &ArrayRef) -> Result<ArrayRe
         Arithmetic::Remainder => arity::binary(left, right, |a, b| a % b),
         _ => return Err(Error::Mismatch),
     }?;
+    // One pass with no branch shows that there is nothing to look into.
+    let may_underflow = matches!(how, Arithmetic::Multiply | Arithmetic::Divide);
+    let is_plain = |(x, a): (&f64, &f64)| x.is_finite() & (!may_underflow | (*x != 0.0) | (*a == 0.0));
+    if result.values().iter().zip(left.values()).fold(true, |all, each| all & is_plain(each)) {
+        return Ok(Arc::new(result));
+    }
     let divides = matches!(how, Arithmetic::Divide | Arithmetic::Remainder);
     for row in (0..result.len()).filter(|&row| !result.value(row).is_finite() && result.is_valid(row)) {
         let (a, b) = (left.value(row), right.value(row));
@@ -75,7 +110,7 @@ fn doubles(how: Arithmetic, left: &ArrayRef, right: &ArrayRef) -> Result<ArrayRe
             return Err(Error::Overflow);
         }
     }
-    if matches!(how, Arithmetic::Multiply | Arithmetic::Divide) {
+    if may_underflow {
         for row in (0..result.len()).filter(|&row| result.value(row) == 0.0 && result.is_valid(row)) {
             no_underflow([left.value(row), right.value(row)], 0.0)?;
         }
@@ -150,6 +185,22 @@ fn times_are_floored_as_division_would() {
                 floored.ok().map(|array| Words::of_array(&array).unwrap().values.into_owned()),
                 expected
             );
+        }
+    }
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #![proptest_config(proptest::test_runner::Config::with_cases(20_000))]
+    #[test]
+    fn doubles_divide_as_integers_do(a: i64, b: i64, shifts in [8..64u32, 8..64u32], off in -1..=1i64) {
+        let b = b >> shifts[1];
+        // Beside a multiple is where rounding would show.
+        let a = (a >> shifts[0]).checked_div(b).map_or(0, |times| times * b) + off;
+        let [left, right] = [a, b].map(|it| Value { array: Arc::new(Int64Array::from(vec![it])), constant: false });
+        for (how, expected) in [(Arithmetic::Divide, a.checked_div(b)), (Arithmetic::Remainder, a.checked_rem(b))] {
+            let result = binary(how, ValueType::BigInt, &left, &right, 1).ok();
+            assert_eq!(result.map(|array| array.as_primitive::<Int64Type>().value(0)), expected);
         }
     }
 }

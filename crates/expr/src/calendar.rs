@@ -87,6 +87,13 @@ impl Timestamp {
         Time(self.0.rem_euclid(DAY))
     }
 
+    /// Whether the calendar has its day.
+    #[inline]
+    pub fn checked(self) -> Result<Self> {
+        // That is 146,000 years.
+        if self.0.unsigned_abs() < 1 << 62 { Ok(self) } else { self.date().civil().map(|_| self) }
+    }
+
     pub fn shifted(self, micros: i64) -> Result<Self> {
         self.0.checked_add(micros).map(Self).ok_or(Error::Overflow)
     }
@@ -179,8 +186,31 @@ impl FromStr for Timestamp {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Self> {
-        Self::read_in(&Zone::UTC, text)
+        usual_timestamp(text.as_bytes()).map_or_else(|| Self::read_in(&Zone::UTC, text), Ok)
     }
+}
+
+/// Reads only `2027-01-04 05:06:07.089Z`, with or without the fraction and the zone. That is what logs have.
+fn usual_timestamp(text: &[u8]) -> Option<Timestamp> {
+    let number = |digits: &[u8]| {
+        digits
+            .iter()
+            .try_fold(0, |high, digit| digit.is_ascii_digit().then(|| high * 10 + u32::from(digit - b'0')))
+    };
+    let (fixed, rest) = text.strip_suffix(b"Z").unwrap_or(text).split_first_chunk::<19>()?;
+    let [b'-', b'-', b' ' | b'T', b':', b':'] = [4, 7, 10, 13, 16].map(|place| fixed[place]) else {
+        return None;
+    };
+    let fraction = match rest {
+        [] => 0,
+        [b'.', digits @ ..] if (1..=6).contains(&digits.len()) => {
+            number(digits)? * 10u32.pow(6 - digits.len() as u32)
+        }
+        _ => return None,
+    };
+    let [month, day, hour, minute, second] = [5, 8, 11, 14, 17].map(|place| number(&fixed[place..place + 2]));
+    let date = NaiveDate::from_ymd_opt(number(&fixed[..4]).filter(|&year| year > 0)? as i32, month?, day?)?;
+    Some(Timestamp(date.and_hms_micro_opt(hour?, minute?, second?, fraction)?.and_utc().timestamp_micros()))
 }
 
 /// Whether this is a date or a timestamp with neither an offset nor a zone.
@@ -223,7 +253,8 @@ fn number(text: &str, digits: std::ops::RangeInclusive<usize>) -> Option<i64> {
 fn date_and_time(text: &str) -> Option<Result<(Date, Time, Option<i64>)>> {
     let (text, is_bc) = text.strip_suffix(" BC").map_or((text, false), |text| (text, true));
     let (date, time) = text.split_once([' ', 'T', 't']).unwrap_or((text, "0:0"));
-    let [year, month, day] = date.splitn(4, '-').collect::<Vec<_>>()[..] else { return None };
+    let (year, rest) = date.split_once('-')?;
+    let (month, day) = rest.split_once('-')?;
     let year = number(year, 4..=6).filter(|&year| year > 0)?;
     let date = Date::new(if is_bc { 1 - year } else { year }, number(month, 1..=2)?, number(day, 1..=2)?);
     let time = time.trim_start();
@@ -266,4 +297,15 @@ fn offset(zone: &str) -> Option<i64> {
     let micros =
         number(hours, 1..=2).filter(|&hours| hours < 16)? * HOUR + minutes * MINUTE + seconds * SECOND;
     Some(if zone.starts_with('-') { -micros } else { micros })
+}
+
+#[cfg(test)]
+proptest::proptest! {
+    #![proptest_config(proptest::test_runner::Config::with_cases(5000))]
+    #[test]
+    fn the_usual_spelling_is_read_as_any_other(
+        text in "[029][0-9]{3}-[01][0-9]-[0-3][0-9][ T][0-2][0-9]:[0-6][0-9]:[0-6][0-9]([.][0-9]{0,8})?[Z+]?"
+    ) {
+        assert_eq!(text.parse().map(|Timestamp(it)| it), Timestamp::read_in(&Zone::UTC, &text).map(|it| it.0));
+    }
 }

@@ -70,6 +70,12 @@ pub(super) fn cast(array: &ArrayRef, from: ValueType, to: ValueType, or_null: bo
         (T::Numeric, _) if to.is_integer() => {
             of_numerics::<Int64Type>(array, to, |x| x.digits_at(0).ok()?.try_into().ok())?
         }
+        (_, T::Decimal { .. }) if from.is_integer() && from.widens_to(to) => {
+            let (integers, unit) = (array.as_primitive::<Int64Type>(), 10i128.pow(scale as u32));
+            // A NULL's word may be beyond its type.
+            let digits = integers.unary::<_, Decimal128Type>(|integer| unit.wrapping_mul(integer.into()));
+            return Ok(Arc::new(digits.with_data_type(to.physical())));
+        }
         _ if from.widens_to(to) => return by_arrow(array, &to.physical(), or_null),
         (T::Inet | T::Cidr, T::Varchar) => return map_addresses(array, |address| address.to_string()),
         (T::Inet | T::Cidr, T::Inet | T::Cidr) => return map_addresses(array, |address| address.held(to)),
@@ -97,7 +103,10 @@ pub(super) fn cast(array: &ArrayRef, from: ValueType, to: ValueType, or_null: bo
         (T::Decimal { .. }, _) if to.is_integer() => {
             Arc::new(decimals().unary_opt::<_, Int64Type>(|x| number(x).digits_at(0).ok()?.try_into().ok()))
         }
-        (_, T::Boolean | T::Double) if from.is_integer() => by_arrow(array, &to.physical(), true)?,
+        (_, T::Double) if from.is_integer() => {
+            Arc::new(array.as_primitive::<Int64Type>().unary::<_, Float64Type>(|integer| integer as f64))
+        }
+        (_, T::Boolean) if from.is_integer() => by_arrow(array, &to.physical(), true)?,
         _ if from.is_integer() && to.scale().is_some() => by_arrow(array, &to.physical(), true)?,
         (T::Boolean, _) if to.is_integer() => by_arrow(array, &to.physical(), true)?,
         (T::Timestamp, T::Date) => Arc::new(times().unary::<_, Date32Type>(|time| Timestamp(time).date().0)),

@@ -12,7 +12,7 @@ use arrow::array::{
     IntervalMonthDayNanoArray, PrimitiveArray, StringArray, UInt32Array, new_null_array,
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::compute::kernels::{boolean, cmp, comparison, concat_elements, zip};
+use arrow::compute::kernels::{boolean, cmp, concat_elements, zip};
 use arrow::compute::{concat, filter, take};
 use arrow::datatypes::{
     DataType, Decimal128Type, Decimal256Type, Float64Type, Int64Type, IntervalMonthDayNano,
@@ -20,6 +20,7 @@ use arrow::datatypes::{
 use arrow::row::{RowConverter, SortField};
 use layout::ColumnId;
 
+use crate::like::like;
 use crate::limits::{check_result, check_size, check_steps, checkpoint};
 use crate::numeric::{Numerics, quick, settled};
 use crate::words::{Words, gather};
@@ -277,6 +278,17 @@ impl Frame {
             Node::Apply(op, operands) => (op, &operands[..]),
         };
         match (op, operands) {
+            // Few times have such digits, and the pattern is slow to say so.
+            (Op::Call(_), [_, old, new]) if let Some(text) = expr.uncut_time() => {
+                let text = self.value(text)?;
+                let texts = text.array.as_string_opt::<i32>().ok_or(Error::Mismatch)?;
+                if !texts.iter().flatten().any(is_finer_than_a_microsecond) {
+                    return Ok(text);
+                }
+                let values = [text.clone(), self.value(old)?, self.value(new)?];
+                let rows = if text.constant { 1 } else { self.rows };
+                Ok(Value { array: apply(expr.ty, op, operands, &values, rows)?, constant: text.constant })
+            }
             (Op::And | Op::Or, _) => self.connect(operands, *op == Op::Or),
             (Op::Case, [arms @ .., otherwise]) => self.case(arms, otherwise),
             (Op::OrNull, [operand]) => Ok(Value { array: self.or_null(operand)?, constant: false }),
@@ -399,9 +411,14 @@ impl Frame {
     fn case(&self, arms: &[Expr], otherwise: &Expr) -> Result<Value> {
         let (hits, open) = self.hits(arms)?;
         let otherwise = self.value_where(otherwise, &open)?;
-        let mut taken = hits.iter().zip(arms.as_chunks().0);
+        let mut taken = hits.iter().zip(arms.as_chunks().0).filter(|(hit, _)| hit.count_set_bits() > 0);
         taken.try_fold(otherwise, |rest, (hit, [_, then])| choose(hit, &self.value_where(then, hit)?, &rest))
     }
+}
+
+/// Whether some point has seven digits after it.
+fn is_finer_than_a_microsecond(text: &str) -> bool {
+    text.as_bytes().windows(8).any(|bytes| bytes[0] == b'.' && bytes[1..].iter().all(u8::is_ascii_digit))
 }
 
 /// The rows where a test is true, and neither false nor NULL.
@@ -478,11 +495,11 @@ fn apply(ty: ValueType, op: &Op, operands: &[Expr], values: &[Value], rows: usiz
         (Op::Negate, [value]) => arithmetic::negate(ty, &value.array)?,
         (Op::Cast { or_null }, [value]) => cast::cast(&value.array, operands[0].ty, ty, *or_null)?,
         (Op::In, [subject, list @ ..]) => Arc::new(is_in(subject, list, rows)?),
-        (Op::Like { ignore_case: false }, [text, pattern]) => Arc::new(comparison::like(text, pattern)?),
+        (Op::Like { ignore_case: false }, [text, pattern]) => Arc::new(like(text, pattern)?),
         (Op::Like { ignore_case: true }, [text, pattern]) => {
             // Arrow's ILIKE folds case by other rules than `lower`.
             let [text, pattern] = [text, pattern].map(|value| value.map(functions::lower_case));
-            Arc::new(comparison::like(&text?, &pattern?)?)
+            Arc::new(like(&text?, &pattern?)?)
         }
         (Op::NullIf, [value, other]) => {
             let equal =

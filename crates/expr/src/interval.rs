@@ -26,6 +26,7 @@ impl From<IntervalMonthDayNano> for Interval {
 }
 
 impl Interval {
+    #[inline]
     pub(super) fn new(months: i128, days: i128, micros: i128) -> Result<Self> {
         let fitted = || {
             let (months, days) = (months.try_into().ok()?, days.try_into().ok()?);
@@ -54,6 +55,7 @@ impl Interval {
         Timestamp(time).plus(self).map(|later| later.0)
     }
 
+    #[inline]
     pub fn arrow(self) -> Result<IntervalMonthDayNano> {
         let too_long = || Error::Unsupported("an interval with more than 292 years' worth of hours".into());
         Ok(IntervalMonthDayNano::new(
@@ -68,6 +70,7 @@ impl Interval {
         Self::new(a[0] + b[0], a[1] + b[1], a[2] + b[2])
     }
 
+    #[inline]
     pub(super) fn negated(self) -> Result<Self> {
         let [months, days, micros] = self.parts();
         Self::new(-months, -days, -micros)
@@ -75,6 +78,11 @@ impl Interval {
 
     /// Multiplies or divides each part. A fraction of a month spills into days, and one of a day into the time.
     pub(super) fn scaled(self, scale: impl Fn(f64) -> f64) -> Result<Self> {
+        if (self.months, self.days) == (0, 0)
+            && let micros @ -9e18..9e18 = scale(self.micros as f64)
+        {
+            return Ok(Self { micros: micros.round_ties_even() as i64, ..self });
+        }
         let to_micro = |x: f64| (x * 1e6).round_ties_even() / 1e6;
         let [months, days, micros] = self.parts().map(|part| scale(part as f64));
         if !(months + days + micros).is_finite() {

@@ -10,10 +10,12 @@ mod calendar;
 mod cast;
 mod constant;
 mod decimal;
+mod depends;
 mod error;
 mod evaluate;
 pub mod functions;
 mod interval;
+mod like;
 mod limits;
 mod map;
 mod numeric;
@@ -37,6 +39,7 @@ pub use self::address::{Address, Inside};
 pub use self::calendar::{lacks_zone, to_the_microsecond, without_offset};
 pub use self::cast::{compact, conform, logical};
 pub use self::cast::{comparable, distinguishable};
+pub use self::depends::AddressBits;
 pub use self::error::{Error, Result};
 pub use self::evaluate::{Frame, Source, holds};
 pub use self::functions::{argument_type, field_has_fraction, is_inside};
@@ -54,6 +57,9 @@ pub use self::zone::{aligned_since, is_utc};
 const SECOND: i64 = 1_000_000;
 const MINUTE: i64 = 60 * SECOND;
 pub const DAY: i64 = 24 * HOUR;
+
+/// The pattern and the replacement that drop a time's digits below the microsecond.
+const CUT: [&str; 2] = ["([.][0-9]{6})[0-9]+", r"\1"];
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Expr {
@@ -214,12 +220,21 @@ impl Expr {
         if let Some(constant) = self.as_text() {
             return text(&to_the_microsecond(constant));
         }
-        let (call, arguments) =
-            (Op::Call("regexp_replace".into()), [text("([.][0-9]{6})[0-9]+"), text(r"\1")]);
-        match &self.node {
-            // So it is in a rollup that has been written back as SQL.
-            Node::Apply(op, operands) if *op == call && operands[1..] == arguments => self,
-            _ => Self::apply(self.ty, call, [self].into_iter().chain(arguments).collect()),
+        // So it is in a rollup that has been written back as SQL.
+        if self.uncut_time().is_some() {
+            return self;
+        }
+        let operands = [self].into_iter().chain(CUT.map(text)).collect();
+        Self::apply(ValueType::Varchar, Op::Call("regexp_replace".into()), operands)
+    }
+
+    /// What it [cuts](Self::cut_at_the_microsecond), if that is what it does.
+    fn uncut_time(&self) -> Option<&Self> {
+        match self.as_call()? {
+            ("regexp_replace", [text, old, new]) if [old, new].map(Self::as_text) == CUT.map(Some) => {
+                Some(text)
+            }
+            _ => None,
         }
     }
 
@@ -295,6 +310,11 @@ impl Expr {
 
     pub fn as_text(&self) -> Option<&str> {
         if let Node::Literal(Literal::Text(text)) = &self.node { Some(text) } else { None }
+    }
+
+    /// The function's name, and its arguments.
+    pub fn as_call(&self) -> Option<(&str, &[Self])> {
+        if let Node::Apply(Op::Call(name), operands) = &self.node { Some((name, operands)) } else { None }
     }
 
     fn as_interval(&self) -> Option<Interval> {

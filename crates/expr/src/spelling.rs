@@ -80,8 +80,7 @@ pub(super) fn read(texts: &StringArray, to: ValueType, or_null: bool) -> Result<
         ValueType::Double => reader.array::<Float64Type>(read_double),
         ValueType::Varchar => Ok(Arc::new(texts.clone())),
         ValueType::Inet | ValueType::Cidr => {
-            let held = reader.values(|text| Ok(Address::read(text, to)?.held(to)));
-            Ok(Arc::new(held.collect::<Result<StringArray>>()?))
+            Address::array(reader.values(|text| Address::read(text, to)), to)
         }
         ValueType::Date => reader.array::<Date32Type>(|text| Ok(text.parse::<Date>()?.0)),
         ValueType::Time => reader.array::<Time64MicrosecondType>(|text| Ok(text.parse::<Time>()?.0)),

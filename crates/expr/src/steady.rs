@@ -2,6 +2,7 @@
 
 use layout::{ColumnId, HOUR};
 
+use crate::functions::grain_of_pattern;
 use crate::unit::Unit;
 use crate::{Comparison, DAY, Expr, Node, Op, ValueType, aligned_since};
 
@@ -34,8 +35,13 @@ impl Expr {
             (Op::Call(name), [span, read, zone @ ..]) if name == "time_bucket" => {
                 (read, zone.first(), span.as_interval()?.length().try_into().ok()?)
             }
+            (Op::Call(name), [read, pattern]) if name == "to_char" => {
+                (read, None, grain_of_pattern(pattern.as_text()?)?)
+            }
             _ => return None,
         };
+        // A zone's clocks would be read at other times than the rows have.
+        let read = if zone.is_none() { read.unshifted(width) } else { read };
         let (read, zone) = match (&read.node, read.operands(), zone) {
             (Node::Apply(Op::Call(name), _), [zone, read], None) if name == "local_time" => {
                 (read, Some(zone))
@@ -44,6 +50,19 @@ impl Expr {
         };
         let clock = zone.map_or(Some(Clock::Utc), |zone| zone.as_text().map(Clock::Zone));
         clock.filter(|_| read.as_column() == Some(time) && grain % width == 0)
+    }
+
+    /// The time that it is made from by adding constants, each of which takes a bucket of `width` to another.
+    fn unshifted(&self, width: i64) -> &Self {
+        match (&self.node, self.operands()) {
+            (Node::Apply(Op::Call(name), _), [time, span])
+                if matches!(&**name, "+" | "-")
+                    && span.as_interval().is_some_and(|it| it.micros % width == 0) =>
+            {
+                time.unshifted(width)
+            }
+            _ => self,
+        }
     }
 
     /// Whether its value stays the same when the column `time` is floored to the hour. A relay and its leads each work

@@ -55,6 +55,11 @@ impl TimeZone {
         self.rules.text_of(Timestamp(instant))
     }
 
+    /// When its clocks show a time, as PostgreSQL reads one that they skip or repeat.
+    pub fn instant(&self, local: i64) -> Result<i64> {
+        self.rules.instant(Timestamp(local)).map(|instant| instant.0)
+    }
+
     /// So long after an instant, where days and months are those of its calendar.
     pub fn after(&self, instant: i64, span: Interval) -> Result<i64> {
         self.rules.plus(Timestamp(instant), span).map(|later| later.0)

@@ -29,6 +29,12 @@ pub fn has_room_beside(queries: u32, lag: Duration) -> bool {
     FULL.iter().all(|&(least, product)| queries < least || lag.saturating_mul(queries) < product)
 }
 
+/// Whether it takes an unusual crowd to fill the room. A query may then be planned and read its snapshot while it asks. Those
+/// that are refused do that in vain, but cannot so raise the lag any further than this.
+pub fn is_room_likely(lag: Duration) -> bool {
+    has_room_beside(FULL[0].0, lag)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -40,5 +46,6 @@ mod tests {
         assert!(has_room_beside(500, ms(1)));
         assert!(!has_room_beside(18, ms(100)) && !has_room_beside(9, ms(400)));
         assert!(!has_room_beside(150, CROWDED));
+        assert!(is_room_likely(ms(83)) && !is_room_likely(ms(84)));
     }
 }

@@ -26,7 +26,7 @@ const UNUSUAL: usize = 5;
 /// Long queues mean overload only at more than one peer in so many. The stand-ins of a few stragglers are fewer.
 const CROWD: usize = 3;
 /// No link is slow at less, since doing without a peer for long costs more than hedging one stall.
-pub(crate) const LEAST_SLOW: Duration = Duration::from_millis(80);
+const LEAST_SLOW: Duration = Duration::from_millis(80);
 /// A healthy disk keeps a scan of cold data waiting for up to this long, and so may a healthy machine its short work.
 const LEAST_SLOW_WAIT: Duration = Duration::from_millis(500);
 /// For how long an answer says something of its peer.

@@ -6,7 +6,8 @@
 //! | [`Lag`] | how long this peer's I/O thread waits for a core |
 //! | [`timing`] | how long to wait for a peer, before asking another, and before asking again |
 //! | [`Batcher`] | when the items that wait for one destination leave together, by a [`Timetable`] |
-//! | [`Hedge`] | which peers a query does without |
+//! | [`Trial`] | whether a root asks a second relay |
+//! | [`Estimate::is_out`] | which peers a query does without |
 //! | [`Queue`] | what a peer works on next |
 //! | [`Load::admits`], [`has_room_beside`] | whether a new query is admitted |
 //!
@@ -16,22 +17,24 @@
 mod admission;
 mod batch;
 mod estimate;
-mod hedge;
 mod lag;
 mod queue;
 mod shares;
 mod timetable;
 pub mod timing;
+mod trial;
+mod watching;
 
-pub use admission::{CROWDED, has_room_beside};
+pub use admission::{CROWDED, has_room_beside, is_room_likely};
 pub use batch::{Batcher, Batching};
 pub use estimate::{Estimate, Estimates, Usual};
-pub use hedge::{Hedge, Progress, look_again_after, ping_gap};
 pub use lag::{CellLag, Lag};
 pub use queue::{Claim, Load, Priority, Queue, Tier};
 pub use shares::TokenTag;
 pub use timetable::Timetable;
 pub use timing::Backoff;
+pub use trial::{Field, Move, Standings, Trial};
+pub use watching::{look_again_after, ping_gap};
 
 /// Reed-Solomon does without this many of a group's members, so as many slow peers are stragglers and not a trend.
 pub const STRAGGLERS: usize = 4;

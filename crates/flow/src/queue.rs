@@ -68,6 +68,10 @@ pub struct Load {
     pub lag: Duration,
     /// It lacks many of its own fragments, and is busy repairing them.
     pub is_refilling: bool,
+    /// If so, it lacks only few with rows of this day since 1970, or of a later one.
+    pub whole_from_day: Option<u16>,
+    /// It has nearly all its mirrors of the sealed stripes that end on this day since 1970, or on a later one.
+    pub mirrored_from_day: Option<u16>,
 }
 
 impl Priority {

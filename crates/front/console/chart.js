@@ -4,6 +4,7 @@ import { clipped, html, number } from "./dom.js";
 import { bucketWidthIn, isGroupedBy } from "./statement.js";
 import { boundOf, isNumeric } from "./table.js";
 import * as library from "./vendor/libraries.min.js";
+import { UTC, clocksOf } from "./zone.js";
 
 const { BarController, BarElement, CategoryScale, Chart, Legend, LinearScale, LineController, LineElement } = library;
 Chart.register(BarController, BarElement, CategoryScale, Legend, LinearScale, LineController, LineElement);
@@ -24,20 +25,21 @@ export function disposeChart() {
 }
 
 /** Null if there is nothing to draw. */
-export function chartOf({ columns, rows, sql }, tables) {
+export function chartOf({ columns, rows, sql, zone }, tables) {
   const keys = keysOf(columns, rows.slice(0, MAX_POINTS), (name) => isGroupedBy(sql, name, tables));
   const measures = [...columns.keys()].filter((place) => isNumeric(columns[place]) && !keys.includes(place));
   if (rows.length < 2 || measures.length === 0) return null;
   const time = keys.find((place) => ["TIMESTAMP", "TIMESTAMPTZ", "DATE"].includes(columns[place].type));
   const width = bucketWidthIn(sql) ?? (columns[time]?.type === "DATE" ? DAY : undefined);
+  const clocks = clocksOf(columns[time]?.type === "TIMESTAMPTZ" ? zone : UTC);
   const canvas = html("canvas", { role: "img", "aria-label": "The answer as a chart" });
   const note = html("span", { class: "hint" });
   const draw = (measure) => {
-    const { drawn, ...chart } = time === undefined ? bars(rows, keys, measure) : lines(rows, keys, time, measure, width);
+    const { drawn, ...chart } = time === undefined ? bars(rows, keys, measure) : lines(rows, keys, time, measure, width, clocks);
     const omission = drawn < rows.length && `${number(drawn)} of ${number(rows.length)} rows are drawn`;
     note.textContent = [boundOf(columns[measure]), omission].filter(Boolean).join("; ");
     disposeChart();
-    shown = new Chart(canvas, styled(chart));
+    shown = new Chart(canvas, styled(chart, clocks));
   };
   const options = measures.map((place) => html("option", { value: place }, clipped(columns[place].name, MAX_LABEL_LENGTH)));
   const choice = html("select", { "aria-label": "The column to draw", change: () => draw(Number(choice.value)) }, options);
@@ -73,7 +75,7 @@ function bars(rows, keys, measure) {
 
 /** One line for each value of the other keys. If there are too many, those that reach highest. Without the `width` of
  * the buckets no two points are known to be neighbours, so none are joined. */
-function lines(rows, keys, time, measure, width) {
+function lines(rows, keys, time, measure, width, clocks) {
   const series = new Map();
   const others = keys.filter((place) => place !== time);
   for (const row of rows) {
@@ -95,7 +97,7 @@ function lines(rows, keys, time, measure, width) {
     line.showLine = width !== undefined;
     line.pointRadius = line.data.map((_, place) => (!line.showLine || points.length <= 40 || isAlone(place) ? 2 : 0));
   }
-  return { type: "line", datasets, drawn: times.length, x: timeAxis(Math.max(...times) - Math.min(...times)) };
+  return { type: "line", datasets, drawn: times.length, x: timeAxis(Math.max(...times) - Math.min(...times), clocks) };
 }
 
 /** No bucket is wider than the least distance between two of them. */
@@ -129,18 +131,18 @@ function thinned(points, most) {
   return Array.from({ length: Math.ceil(points.length / length) }, (_, run) => highest(points.slice(run * length, (run + 1) * length)));
 }
 
-const inUtc = (time) => new Date(time).toISOString().replace("T", " ");
+const inFull = ({ day, clock, offset }) => `${day} ${clock}${offset}`;
 
-function timeAxis(span) {
+function timeAxis(span, clocks) {
   const stepSize = TIME_STEPS.find((step) => span / step <= 8);
   const callback = (time) => {
-    const [day, clock] = inUtc(time).split(" ");
+    const { day, clock } = clocks(time);
     return stepSize < DAY ? [clock.slice(0, stepSize < MINUTE ? 8 : 5), day] : day;
   };
   return { type: "linear", bounds: "data", ticks: { stepSize, callback, includeBounds: false, maxRotation: 0 } };
 }
 
-function styled({ type, labels, datasets, x }) {
+function styled({ type, labels, datasets, x }, clocks) {
   const style = getComputedStyle(document.body);
   Chart.defaults.color = style.getPropertyValue("--faint");
   Chart.defaults.borderColor = style.getPropertyValue("--line");
@@ -155,7 +157,7 @@ function styled({ type, labels, datasets, x }) {
     },
     plugins: {
       legend: { display: datasets.length > 1, labels: { boxWidth: 10, boxHeight: 10 } },
-      tooltip: { callbacks: x ? { title: ([point]) => inUtc(point.parsed.x) } : {} },
+      tooltip: { callbacks: x ? { title: ([point]) => inFull(clocks(point.parsed.x)) } : {} },
     },
   };
   return { type, data: { labels, datasets: datasets.map(colored) }, options };

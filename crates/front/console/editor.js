@@ -31,7 +31,8 @@ export class Editor {
   #view;
   #language = new Compartment();
 
-  constructor(host, run) {
+  /** `changed` is given all the text after each change. */
+  constructor(host, text, run, changed) {
     const runAndTidy = (view) => {
       library.closeCompletion(view);
       run();
@@ -52,9 +53,10 @@ export class Editor {
       EditorView.lineWrapping,
       EditorView.contentAttributes.of({ "aria-label": "SQL" }),
       this.#language.of(sql({ dialect })),
+      EditorView.updateListener.of(({ docChanged, state }) => docChanged && changed(state.doc.toString())),
       THEME,
     ];
-    this.#view = new EditorView({ root, parent: root, extensions });
+    this.#view = new EditorView({ root, parent: root, doc: text, extensions });
   }
 
   /** The selected text, or else all of it. */

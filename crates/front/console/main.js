@@ -2,8 +2,10 @@
 
 import { request, token } from "./api.js";
 import { byId } from "./dom.js";
+import { forgetWriting } from "./history.js";
 import { watchCluster } from "./map.js";
 import { openQueryPage } from "./query.js";
+import { linked } from "./share.js";
 
 async function signIn() {
   try {
@@ -11,7 +13,7 @@ async function signIn() {
   } catch (error) {
     // A cluster that is in trouble has not refused the token, and its page says what the trouble is.
     if (error.status !== 503) return signOut(error.message);
-    location.hash = "#cluster";
+    if (!linked()) location.hash = "#cluster";
   }
   byId("sign-in").hidden = true;
   document.querySelector("nav").hidden = false;
@@ -38,7 +40,7 @@ function showPage() {
 }
 
 addEventListener("unauthorized", (event) => signOut(event.detail));
-byId("sign-out").addEventListener("click", () => signOut(""));
+byId("sign-out").addEventListener("click", () => (forgetWriting(), signOut("")));
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   if (token.get()) return;

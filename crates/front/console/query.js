@@ -4,9 +4,12 @@ import { ask, isQuery } from "./api.js";
 import { chartOf, disposeChart } from "./chart.js";
 import { byId, counted, fact, html, number } from "./dom.js";
 import { Editor } from "./editor.js";
+import { draft, remember, showHistory } from "./history.js";
 import { pictureOf } from "./picture.js";
 import { fetchTables, showTables } from "./schema.js";
+import { linked, sharing } from "./share.js";
 import { tableOf } from "./table.js";
+import { UTC, chooseZone, inZone, offerZones } from "./zone.js";
 
 const HINT = "Ctrl-Enter runs the statement, or the selection. Tab completes";
 const EXPLAIN = /^\s*explain\b/i;
@@ -20,7 +23,11 @@ let running;
 let isChanging = false;
 
 export function openQueryPage() {
-  editor = new Editor(byId("editor"), runStatement);
+  editor = new Editor(byId("editor"), draft.get(), runStatement, draft.set);
+  offerZones();
+  showHistory(editor);
+  followLink();
+  addEventListener("hashchange", followLink);
   // A change can have ended before the second half of a double click, or before a key that is held down repeats.
   byId("run").addEventListener("click", (event) => event.detail > 1 || runStatement());
   byId("query").addEventListener("keydown", ignoreHeldRun, { capture: true });
@@ -28,6 +35,18 @@ export function openQueryPage() {
   byId("cancel").addEventListener("click", () => running?.abort(new Error("The query was cancelled.")));
   byId("progress").textContent = HINT;
   refreshTables();
+}
+
+/** Anybody can write a link, so its statement waits to be read and run. */
+function followLink() {
+  const link = linked();
+  if (!link) return;
+  remember(editor.source.text);
+  showHistory(editor);
+  editor.replace(link.sql);
+  byId("snapshot").value = link.snapshot;
+  chooseZone(link.zone);
+  history.replaceState(null, "", "#query");
 }
 
 function ignoreHeldRun(event) {
@@ -60,8 +79,11 @@ async function run(prefix) {
   const clock = setInterval(() => (byId("progress").textContent = `Running for ${Math.round((Date.now() - began) / 1000)} s`), 1000);
   showOutcome({ busy: true });
   const snapshot = byId("snapshot").value === "" ? undefined : Number(byId("snapshot").value);
-  const outcome = await ask(sql, { snapshot, trace: true, signal: mine.signal }).then(
-    (answer) => ({ answer: { ...answer, sql, isPlan: EXPLAIN.test(sql) } }),
+  const zone = byId("zone").value;
+  remember(editor.statement);
+  showHistory(editor);
+  const outcome = await ask(sql, { snapshot, time_zone: zone === UTC ? undefined : zone, trace: true, signal: mine.signal }).then(
+    (answer) => ({ answer: { ...answer, rows: inZone(answer, zone), sql, zone, isPlan: EXPLAIN.test(sql) } }),
     (error) => located(error, source, prefix),
   );
   clearInterval(clock);
@@ -95,7 +117,8 @@ function showOutcome({ busy = false, answer, error, mistake = [] }) {
   byId("query-error").textContent = error?.message ?? "";
   byId("mistake").replaceChildren(...mistake);
   disposeChart();
-  byId("answer").replaceChildren(...(answer ? [factsOf(answer), bodyOf(answer), pictureOf(answer.stats)].filter(Boolean) : []));
+  const hasRows = answer?.columns.length > 0 && !answer.isPlan;
+  byId("answer").replaceChildren(...(answer ? [factsOf(answer), bodyOf(answer), hasRows && sharing(answer), pictureOf(answer.stats)].filter(Boolean) : []));
 }
 
 function factsOf({ snapshot, rows, stats, stored, retained_from = {} }) {

@@ -9,6 +9,7 @@ mod cells;
 mod connections;
 mod door;
 mod http;
+mod intake;
 mod listen;
 mod lobby;
 mod pace;
@@ -20,6 +21,7 @@ use tokio::net::TcpListener;
 
 pub use door::{Door, Plaintext};
 pub use listen::bind;
+pub use postgres::time_zone_set_by;
 
 /// The longest statement, over either protocol.
 const MAX_SQL_BYTES: usize = 1 << 20;
@@ -38,10 +40,11 @@ pub async fn serve(
 ) {
     let [http, postgres] = listen::Listener::pair([http, postgres], host.memory());
     let clients = [http.connections(), postgres.connections()];
+    let intake = std::sync::Arc::new(intake::Intake::new(host.memory().clone()));
     tokio::select! {
         biased;
-        () = http::serve(http, door.clone(), peer.clone(), host.clone()) => {}
-        () = postgres::serve(postgres, door, peer, host) => {}
+        () = http::serve(http, door.clone(), peer.clone(), host.clone(), intake.clone()) => {}
+        () = postgres::serve(postgres, door, peer, host, intake) => {}
         () = stop => {}
     }
     futures::future::join_all(clients.iter().map(connections::Connections::see_out)).await;

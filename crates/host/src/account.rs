@@ -8,7 +8,7 @@ tokio::task_local! {
 }
 
 /// The default is that of all work which is for no query.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Account {
     pub query: u64,
     /// `u32::MAX` is for what the root does outside the rounds.

@@ -116,6 +116,11 @@ impl Host {
         }
     }
 
+    /// For how long the calling thread has had a core.
+    pub fn thread_time(&self) -> Duration {
+        self.machine.thread_time()
+    }
+
     /// Waits until a scan may begin to take memory.
     pub async fn scan_permit(&self, claim: flow::Claim) -> Permit {
         self.permits.take(claim).await

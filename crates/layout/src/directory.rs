@@ -2,21 +2,28 @@
 //!
 //! Row `i` of a zone is in slice `i % 10` and line `i / 10`, so only a zone's last line is padded.
 
+mod by_time;
+mod covered;
+mod lazy;
 mod lookup;
 mod narrow;
+mod spans;
 mod starts;
 mod stored;
 mod wire;
 
 use std::iter::repeat_n;
 use std::ops::Range;
+use std::sync::Arc;
 
 use code::{DATA, Slice};
 use serde::{Deserialize, Serialize};
 
+pub use self::lazy::OnGrowth;
+use self::lazy::{ByteLen, Lazy};
 use self::lookup::Lookups;
-pub use self::lookup::Period;
-use self::narrow::{Narrow, Spans};
+use self::narrow::Narrow;
+use self::spans::Spans;
 pub use self::stored::StoredDirectory;
 use crate::summary::hull;
 use crate::{ColumnId, Digest, Lane, Part, Snapshot, Summary};
@@ -57,15 +64,15 @@ const STARTS_APPEND: i64 = 1;
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "wire::Wire", into = "wire::Wire")]
 pub struct Directory {
-    line_ends: Narrow,
-    rows: Narrow,
-    flags: Narrow,
-    snapshots: Narrow,
-    minutes: Spans,
+    line_ends: Lazy<Narrow>,
+    rows: Arc<Narrow>,
+    flags: Lazy<Narrow>,
+    snapshots: Lazy<Narrow>,
+    minutes: Lazy<Spans>,
     /// Each index column's bounds.
-    index: Vec<(ColumnId, Spans)>,
+    index: Vec<(ColumnId, Lazy<Spans>)>,
     /// Where each zone's heap words end, for the columns that have any, in order of column.
-    heaps: Vec<(ColumnId, Narrow)>,
+    heaps: Vec<(ColumnId, Lazy<Narrow>)>,
     lookups: Lookups,
 }
 
@@ -87,13 +94,19 @@ impl Directory {
     /// How many lines the first `zones` zones have.
     #[inline]
     pub fn lines_before(&self, zones: usize) -> usize {
-        self.line_ends.before(zones) as usize
+        match self.lookups.ends {
+            Some(ends) if zones == self.len() => ends.lines,
+            _ if zones == 0 => 0,
+            _ => self.line_ends.before(zones) as usize,
+        }
     }
 
     /// How many zones a snapshot sees.
     pub fn zones_at(&self, snapshot: Snapshot) -> usize {
         let is_seen = |committed: i64| committed as u64 <= snapshot.0;
-        match is_seen(self.snapshots.before(self.len())) {
+        let last =
+            self.lookups.ends.map_or_else(|| self.snapshots.before(self.len()), |ends| ends.snapshots.1);
+        match is_seen(last) {
             true => self.len(),
             false => self.snapshots.partition_point(0..self.len(), is_seen),
         }
@@ -101,13 +114,15 @@ impl Directory {
 
     /// How many of the first zones no snapshot sees. They are at snapshot 0, at which nothing is committed.
     pub fn hidden_zones(&self) -> usize {
-        if self.is_empty() || self.snapshots.get(0) != 0 { 0 } else { self.zones_at(Snapshot(0)) }
+        let first = || self.lookups.ends.map_or_else(|| self.snapshots.get(0), |ends| ends.snapshots.0);
+        if self.is_empty() || first() != 0 { 0 } else { self.zones_at(Snapshot(0)) }
     }
 
     /// Hides the first appends, in the copy of a stripe whose later appends `recover` gave up. No digest changes.
     pub fn hide(&mut self, appends: usize) {
         let zones = self.appends().take(appends).last().map_or(0, |last| last.end);
         self.snapshots = repeat_n(0, zones).chain(self.snapshots.iter().skip(zones)).collect();
+        self.lookups.forget();
     }
 
     #[inline(always)]
@@ -160,12 +175,12 @@ impl Directory {
 
     /// Whether the column's High lane is a heap, with words in it.
     pub fn has_heap(&self, column: ColumnId) -> bool {
-        self.heap_ends(column).is_some()
+        self.heaps.iter().any(|(id, _)| *id == column)
     }
 
     /// Where each zone's heap words end.
     pub(crate) fn heap_ends(&self, column: ColumnId) -> Option<&Narrow> {
-        self.heaps.iter().find(|(id, _)| *id == column).map(|(_, ends)| ends)
+        self.heaps.iter().find(|(id, _)| *id == column).map(|(_, ends)| &**ends)
     }
 
     /// Where the lines of each of these zones end.
@@ -195,14 +210,14 @@ impl Directory {
         assert!(u32::try_from(lines + other.lines()).is_ok(), "a stripe has too many lines");
         self.lookups.forget();
         if before == 0 {
-            self.index = other.index.iter().map(|(column, _)| (*column, Spans::default())).collect();
+            self.index = other.index.iter().map(|(column, _)| (*column, Lazy::default())).collect();
         }
         assert!(self.index.iter().map(|index| index.0).eq(other.index.iter().map(|index| index.0)));
         for ((_, bounds), (_, more)) in self.index.iter_mut().zip(&other.index) {
             bounds.append(more);
         }
         self.line_ends.extend(other.line_ends.iter().map(|end| end + lines as i64));
-        self.rows.extend(other.rows.iter());
+        Arc::make_mut(&mut self.rows).extend(other.rows.iter());
         self.flags.extend(other.flags.iter());
         self.snapshots.extend(repeat_n(snapshot.0 as i64, other.len()));
         self.minutes.append(&other.minutes);
@@ -223,13 +238,13 @@ impl Directory {
     pub fn prefix(&self, zones: usize) -> Directory {
         let heaps = self.heaps.iter().filter(|(_, ends)| ends.before(zones) > 0);
         Directory {
-            line_ends: self.line_ends.prefix(zones),
-            rows: self.rows.prefix(zones),
-            flags: self.flags.prefix(zones),
-            snapshots: self.snapshots.prefix(zones),
-            minutes: self.minutes.prefix(zones),
-            index: self.index.iter().map(|(column, bounds)| (*column, bounds.prefix(zones))).collect(),
-            heaps: heaps.map(|(column, ends)| (*column, ends.prefix(zones))).collect(),
+            line_ends: self.line_ends.prefix(zones).into(),
+            rows: self.rows.prefix(zones).into(),
+            flags: self.flags.prefix(zones).into(),
+            snapshots: self.snapshots.prefix(zones).into(),
+            minutes: self.minutes.prefix(zones).into(),
+            index: self.index.iter().map(|(column, bounds)| (*column, bounds.prefix(zones).into())).collect(),
+            heaps: heaps.map(|(column, ends)| (*column, ends.prefix(zones).into())).collect(),
             lookups: Lookups::default(),
         }
     }
@@ -237,14 +252,14 @@ impl Directory {
     /// The directory that these zones would have by themselves.
     pub fn of_zones(&self, zones: Range<usize>) -> Directory {
         let less = |all: &Narrow, base| zones.clone().map(|zone| all.get(zone) - base).collect::<Narrow>();
-        let ends = |all: &Narrow| less(all, all.before(zones.start));
-        let spans = |all: &Spans| Spans::of(zones.clone().map(|zone| all.get(zone)));
+        let ends = |all: &Narrow| Lazy::from(less(all, all.before(zones.start)));
+        let spans = |all: &Spans| Lazy::from(Spans::of(zones.clone().map(|zone| all.get(zone))));
         let heaps = self.heaps.iter().map(|(column, all)| (*column, ends(all)));
         Directory {
             line_ends: ends(&self.line_ends),
-            rows: less(&self.rows, 0),
-            flags: less(&self.flags, 0),
-            snapshots: less(&self.snapshots, 0),
+            rows: less(&self.rows, 0).into(),
+            flags: less(&self.flags, 0).into(),
+            snapshots: less(&self.snapshots, 0).into(),
             minutes: spans(&self.minutes),
             index: self.index.iter().map(|(column, bounds)| (*column, spans(bounds))).collect(),
             heaps: heaps.filter(|(_, ends)| ends.before(zones.len()) > 0).collect(),
@@ -269,13 +284,14 @@ impl Directory {
         }
     }
 
-    /// The memory that it takes.
+    /// The memory that it takes, without the growth that [`StoredDirectory::unpack`] reports.
     pub fn byte_len(&self) -> usize {
-        let columns = [&self.line_ends, &self.rows, &self.flags, &self.snapshots].into_iter();
-        let columns = columns.chain(self.heaps.iter().map(|(_, ends)| ends)).map(Narrow::byte_len);
-        let spans = self.index.iter().map(|(_, bounds)| bounds).chain([&self.minutes]).map(Spans::byte_len);
-        let lookups = self.len() * 4 + self.lines();
-        columns.chain(spans).sum::<usize>() + lookups
+        let columns = [&self.line_ends, &self.flags, &self.snapshots].into_iter();
+        let columns = columns.chain(self.heaps.iter().map(|(_, ends)| ends)).map(Lazy::first_byte_len);
+        let spans =
+            self.index.iter().map(|(_, bounds)| bounds).chain([&self.minutes]).map(Lazy::first_byte_len);
+        let lookups = if self.lookups.on_growth.is_some() { 0 } else { self.len() * 4 + self.lines() };
+        self.rows.byte_len() + columns.chain(spans).sum::<usize>() + lookups
     }
 
     /// Covers all that was known of these zones before they were committed.
@@ -283,7 +299,7 @@ impl Directory {
         zones.fold(Digest::EMPTY, |digest, zone| {
             let spans = self.index.iter().map(|(_, bounds)| bounds.get(zone)).chain([self.time(zone)]);
             let digest = digest.mix(self.rows.get(zone) as u64).mix(self.nulls(zone));
-            let spans = spans.map(|span| span.unwrap_or(narrow::EMPTY));
+            let spans = spans.map(|span| span.unwrap_or(spans::EMPTY));
             spans.fold(digest, |digest, span| digest.mix(span.0 as u64).mix(span.1 as u64))
         })
     }
@@ -291,9 +307,11 @@ impl Directory {
     /// Adds a zone to the directory of a single append.
     pub(crate) fn push(&mut self, rows: usize, time: Option<(i64, i64)>) {
         assert!((1..=MAX_ZONE_LINES * DATA).contains(&rows));
-        self.flags.push(if self.is_empty() { STARTS_APPEND } else { 0 });
-        self.line_ends.push((self.lines() + rows.div_ceil(DATA)) as i64);
-        self.rows.push(rows as i64);
+        let (flags, end) =
+            (if self.is_empty() { STARTS_APPEND } else { 0 }, self.lines() + rows.div_ceil(DATA));
+        self.flags.push(flags);
+        self.line_ends.push(end as i64);
+        Arc::make_mut(&mut self.rows).push(rows as i64);
         self.snapshots.push(0);
         self.minutes.push(time.map(|(lo, hi)| (lo.div_euclid(MINUTE), hi.div_euclid(MINUTE))));
     }
@@ -303,7 +321,7 @@ impl Directory {
         let bit = self.index.len() + 1;
         let flags = self.flags.iter().zip(zones).map(|(flags, &(_, nulls))| flags | i64::from(nulls) << bit);
         self.flags = flags.collect();
-        self.index.push((column, Spans::of(zones.iter().map(|&(bounds, _)| bounds))));
+        self.index.push((column, Spans::of(zones.iter().map(|&(bounds, _)| bounds)).into()));
     }
 
     pub(crate) fn add_heap(&mut self, column: ColumnId, ends: Vec<u32>) {

@@ -10,7 +10,7 @@ use pack::{Packed, Ranked, Selection};
 
 use crate::texts::{IPV6, heap_len};
 use crate::zoning::HAND_LINES;
-use crate::{Directory, Error, Lane, Symbols};
+use crate::{ColumnId, Directory, Error, Lane, Part, Symbols};
 
 const WORD_BYTES: usize = 7;
 const ADDRESS_BYTES: usize = 16;
@@ -90,6 +90,26 @@ impl Heap {
     }
 }
 
+impl Directory {
+    /// What it takes to read the strings of any of these lines from a heap: the lines of their zones, and some of its words.
+    pub fn heap_reach(&self, column: ColumnId, lines: &Selection) -> Result<[Selection; 2], Error> {
+        if self.lines() < lines.len() {
+            return Err(Error::Malformed);
+        }
+        let lane = Lane { column, part: Part::High };
+        let words = Some(self.lane_len(lane)).filter(|&len| len <= pack::MAX_LEN).ok_or(Error::Malformed)?;
+        let (mut tags, mut words, mut last) = (Selection::few(lines.len()), Selection::few(words), None);
+        for (number, zone) in self.zones_of(lines) {
+            // Any two that may be in one stretch are read with all the zones between them.
+            let near = last.filter(|&(_, end)| zone.lines.start < end + STRETCH);
+            words.set_range(self.span(lane, near.map_or(number, |(before, _)| before + 1)..number + 1));
+            last = Some((number, zone.lines.end));
+            tags.set_range(zone.lines);
+        }
+        Ok([tags, words])
+    }
+}
+
 /// The bytes of the selected lines, joined.
 pub(crate) fn read(
     lane: Lane,
@@ -102,7 +122,7 @@ pub(crate) fn read(
     if directory.lines() < selection.len() {
         return Err(Error::Malformed);
     }
-    let (mut stretches, mut with_bytes, mut from) = (Vec::new(), Selection::none(selection.len()), 0);
+    let (mut stretches, mut with_bytes, mut from) = (Vec::new(), Selection::few(selection.len()), 0);
     while let Some(line) = selection.next_from(from) {
         let zones = directory.zone_at(line)..directory.zone_at(selection.last_before(line + STRETCH)) + 1;
         from = directory.lines_before(zones.end);
@@ -113,7 +133,7 @@ pub(crate) fn read(
     let Some(lengths) = lengths(&symbols.low, &with_bytes) else {
         return read_addresses(lane, high, directory, &stretches, with_bytes, selection);
     };
-    let lines = pack::places(with_bytes.words());
+    let lines = with_bytes.places();
 
     // Growing would copy it all again.
     let words: usize = stretches.iter().map(|zones| directory.span(lane, zones.clone()).len()).sum();
@@ -189,29 +209,28 @@ fn read_addresses(
 ) -> Result<Vec<u8>, Error> {
     let mut wanted = with_bytes.clone();
     wanted.and(selection);
-    let (wanted, ranks) = (pack::places(wanted.words()), Ranked::new(with_bytes));
+    // Whether a line is in the zone of the one before cannot be predicted, so each looks up its own.
+    let (zones, wanted, ranks) = (directory.zones_with(&wanted), wanted.places(), Ranked::new(with_bytes));
     let ends = directory.heap_ends(lane.column).ok_or(Error::Malformed)?;
+    let (first_lines, first_words, end_words) =
+        (directory.first_lines_of(&zones), ends.take_before(&zones), ends.take(&zones));
     let (mut addresses, mut buffer) = (Vec::<[u8; ADDRESS_BYTES]>::with_capacity(wanted.len()), Vec::new());
-    for zones in stretches {
-        let (rest, end) = (&wanted[addresses.len()..], directory.lines_before(zones.end));
-        let lines = &rest[..rest.partition_point(|&line| (line as usize) < end)];
-        let Some((&first, &last)) = lines.first().zip(lines.last()) else { continue };
-        let span =
-            directory.span(lane, directory.zone_at(first as usize)..directory.zone_at(last as usize) + 1);
+    for stretch in stretches {
+        let done = addresses.len();
+        let own = done..done + zones[done..].partition_point(|&zone| (zone as usize) < stretch.end);
+        if own.is_empty() {
+            continue;
+        }
+        let span = first_words[own.start] as usize..end_words[own.end - 1] as usize;
         if span.end > high.len() {
             return Err(Error::Malformed);
         }
         let bytes = high.text(span.clone(), &mut buffer);
-        let bytes_before = |zone: usize| (ends.before(zone) as usize - span.start) * WORD_BYTES;
-        let (mut zone_end, mut before_zone, mut of_zone) = (0, 0, &[][..]);
-        for line in lines.iter().map(|&line| line as usize) {
-            if line >= zone_end {
-                let zone = directory.zone_at(line);
-                (before_zone, zone_end) =
-                    (ranks.before(directory.lines_before(zone)), directory.lines_before(zone + 1));
-                of_zone = bytes[bytes_before(zone)..bytes_before(zone + 1)].as_chunks().0;
-            }
-            let Some(address) = of_zone.get(ranks.before(line) - before_zone) else {
+        for at in own {
+            let [first, end] =
+                [first_words[at], end_words[at]].map(|word| (word as usize - span.start) * WORD_BYTES);
+            let earlier = ranks.before(wanted[at] as usize) - ranks.before(first_lines[at] as usize);
+            let Some(address) = bytes[first..end].as_chunks().0.get(earlier) else {
                 return Err(Error::Malformed);
             };
             addresses.push(*address);

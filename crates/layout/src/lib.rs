@@ -14,8 +14,10 @@ mod labels;
 mod lane;
 mod lanes;
 pub mod log;
+mod mirrors;
 mod name;
 mod piece;
+mod print;
 mod read;
 mod schema;
 mod scrap;
@@ -30,7 +32,7 @@ pub use code::{DATA, PARITY, Position, Slice, WIDTH};
 
 pub use diagonal::{Diagonal, MAX_FAMILIES};
 pub use directory::{
-    Directory, HOUR, MAX_ZONE_LINES, MINUTE, Period, StoredDirectory, WORDS_TO_A_LINE, Zone,
+    Directory, HOUR, MAX_ZONE_LINES, MINUTE, OnGrowth, StoredDirectory, WORDS_TO_A_LINE, Zone,
 };
 pub use edition::Edition;
 pub use encode::{Encoded, encode};
@@ -38,8 +40,9 @@ pub use ids::{AppendId, ColumnId, Family, FamilySet, GroupId, Slot, SlotSet, Sna
 pub use labels::{Dictionary, LabelCounter, Labels, MAX_LABELS};
 pub use lane::{Lane, Part, join_sums, low_limb};
 pub use lanes::{Lanes, Run};
+pub use mirrors::{CLASSES, MOST_MIRRORS, class_of};
 pub use name::{Digest, Entry, StripeName};
-pub use piece::{Piece, content_digest, piece_digests};
+pub use piece::{Piece, PieceHashes, content_digest, piece_digests};
 pub use read::{Symbols, retain_between, with_tags};
 pub use schema::{Column, DAYS, MAX_PRODUCER_BYTES, MAX_STRING_BYTES, Schema, SchemaError, Table, Type};
 pub use scrap::Scrap;

@@ -2,6 +2,7 @@
 //!
 //! The digest is of logical symbols, so it outlives sealing and compression (invariant 3).
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use code::WIDTH;
@@ -25,8 +26,14 @@ pub fn content_digest<'a>(
     directory: &Directory,
     lanes: impl IntoIterator<Item = (Lane, &'a Packed)>,
 ) -> Result<Digest, Error> {
-    let pieces = piece_digests(slot, directory, lanes)?;
-    Ok(pieces.iter().fold(Digest::EMPTY, |digest, piece| digest.mix(piece.0)))
+    Ok(Digest::of_pieces(&piece_digests(slot, directory, lanes)?))
+}
+
+impl Digest {
+    /// That of a fragment, from those of its pieces in order.
+    pub fn of_pieces(pieces: &[Digest]) -> Digest {
+        pieces.iter().fold(Digest::EMPTY, |digest, piece| digest.mix(piece.0))
+    }
 }
 
 /// Recomputes the digest of each of a fragment's pieces.
@@ -35,17 +42,34 @@ pub fn piece_digests<'a>(
     directory: &Directory,
     lanes: impl IntoIterator<Item = (Lane, &'a Packed)>,
 ) -> Result<Vec<Digest>, Error> {
-    let mut appends: Vec<_> = directory.appends().map(|zones| (zones, ContentHash::default())).collect();
+    let mut hashes = PieceHashes::new(directory);
     for (lane, symbols) in lanes.into_iter().filter(|(_, symbols)| !symbols.is_zero()) {
         if symbols.len() != directory.lane_len(lane) {
             return Err(Error::Malformed);
         }
-        let symbols = symbols.to_vec();
-        for (zones, hash) in &mut appends {
+        hashes.add(directory, lane, &symbols.to_vec());
+    }
+    Ok(hashes.finish(slot, directory))
+}
+
+/// The digests of a fragment's pieces, in the making. Every call must be given the same directory.
+pub struct PieceHashes(Vec<(Range<usize>, ContentHash)>);
+
+impl PieceHashes {
+    pub fn new(directory: &Directory) -> PieceHashes {
+        PieceHashes(directory.appends().map(|zones| (zones, ContentHash::default())).collect())
+    }
+
+    /// Takes a whole lane.
+    pub fn add(&mut self, directory: &Directory, lane: Lane, symbols: &[i64]) {
+        for (zones, hash) in &mut self.0 {
             hash.add(lane, &symbols[directory.span(lane, zones.clone())]);
         }
     }
-    Ok(appends.into_iter().map(|(zones, hash)| hash.finish(slot, directory.digest(zones))).collect())
+
+    pub fn finish(self, slot: Slot, directory: &Directory) -> Vec<Digest> {
+        self.0.into_iter().map(|(zones, hash)| hash.finish(slot, directory.digest(zones))).collect()
+    }
 }
 
 /// A sum of the lanes' hashes, so that neither their order nor a lane of zeros matters.

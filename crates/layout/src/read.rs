@@ -33,6 +33,11 @@ impl Symbols {
         }
     }
 
+    /// Whether any of these lines of a `VARCHAR` column has bytes on the heap. It needs only their tags.
+    pub fn needs_heap(&self, lines: &Selection) -> Result<bool, Error> {
+        select(&self.low, lines).map(|tags| any_on_heap(&tags))
+    }
+
     pub fn byte_len(&self) -> usize {
         self.low.byte_len() + self.high.byte_len() + self.null.byte_len()
     }
@@ -88,7 +93,7 @@ pub fn retain_between(
         return retain_low(table.schema.column(column), symbols, lo, hi, selection);
     }
 
-    let (mut kept, mut unsure) = (Selection::none(selection.len()), selection.clone());
+    let (mut kept, mut unsure) = (Selection::few(selection.len()), selection.clone());
     if is_time {
         let mut cut = kept.clone();
         for zone in zones_under(directory, selection)? {
@@ -115,7 +120,7 @@ pub fn with_tags(
     ranges: &[(i64, i64)],
     selection: &Selection,
 ) -> Result<Selection, Error> {
-    let mut found = Selection::none(selection.len());
+    let mut found = Selection::few(selection.len());
     for &(lo, hi) in ranges {
         let mut lines = selection.clone();
         retain_low(column, symbols, lo, hi, &mut lines)?;

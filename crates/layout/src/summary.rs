@@ -22,6 +22,11 @@ impl Default for Summary {
 }
 
 impl Summary {
+    /// Otherwise the weight may be that of the lines.
+    pub fn has_long_strings(&self) -> bool {
+        self.weight > self.rows / 4
+    }
+
     pub fn merge(&mut self, other: &Summary) {
         self.rows += other.rows;
         self.weight += other.weight;

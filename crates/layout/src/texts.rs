@@ -18,7 +18,7 @@ use std::sync::OnceLock;
 use arrow::array::{Array, NullBufferBuilder, StringArray};
 use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer};
 
-use crate::{Dictionary, Error};
+use crate::{Dictionary, Error, print};
 
 pub(crate) const IPV6: i64 = -1;
 pub(crate) const FIRST_IPV4: i64 = 1 << 16;
@@ -52,11 +52,23 @@ impl<'a> TextKey<'a> {
             TextKey::Tag(tag @ 1..FIRST_IPV4) => {
                 out.write_str(labels.text(tag as u32 - 1).ok_or(Error::UnknownLabel)?)
             }
-            TextKey::Tag(_) => write_ipv4(self.ipv4().ok_or(Error::Malformed)?, out),
-            TextKey::Ipv6(octets) => write!(out, "{}", Ipv6Addr::from(octets)),
+            TextKey::Tag(_) | TextKey::Ipv6(_) => {
+                let mut text = [0; print::ROOM];
+                let len = self.print_address(&mut text)?;
+                out.write_str(str::from_utf8(&text[..len]).expect("an address is ASCII"))
+            }
             TextKey::Opaque(bytes) => out.write_str(str::from_utf8(bytes).map_err(|_| Error::Malformed)?),
         };
         written.map_err(|_| Error::TooLarge)
+    }
+
+    /// Returns the length.
+    #[inline]
+    fn print_address(self, text: &mut [u8]) -> Result<usize, Error> {
+        match self {
+            TextKey::Ipv6(octets) => Ok(print::ipv6(octets.into(), text)),
+            _ => Ok(print::ipv4(self.ipv4().ok_or(Error::Malformed)?, text)),
+        }
     }
 
     pub fn ipv4(self) -> Option<Ipv4Addr> {
@@ -92,7 +104,9 @@ pub(crate) fn heap_len(tag: i64) -> usize {
 
 /// The standard parser takes only the printed form: it refuses leading zeros.
 fn ipv4(text: &str) -> Option<u32> {
-    if !text.starts_with(|first: char| first.is_ascii_digit()) {
+    if !text.starts_with(|first: char| first.is_ascii_digit())
+        || !text.bytes().take(4).any(|byte| byte == b'.')
+    {
         return None;
     }
     text.parse::<Ipv4Addr>().ok().map(u32::from)
@@ -103,26 +117,13 @@ pub(crate) fn may_be_ipv6(text: &str) -> bool {
 }
 
 fn ipv6(text: &str) -> Option<[u8; 16]> {
-    if !may_be_ipv6(text) {
+    if !may_be_ipv6(text) || text.bytes().filter(|&byte| byte == b':').count() < 2 {
         return None;
     }
     let address: Ipv6Addr = text.parse().ok()?;
-    (address.to_string() == text).then(|| address.octets())
-}
-
-/// Several times faster than `Display`, and a `LIKE` on addresses prints every row.
-fn write_ipv4(address: Ipv4Addr, out: &mut impl Write) -> std::fmt::Result {
-    let (mut text, mut len) = ([b'.'; 16], 0);
-    for octet in address.octets() {
-        for (digit, shown) in
-            [(octet / 100, octet >= 100), (octet / 10 % 10, octet >= 10), (octet % 10, true)]
-        {
-            text[len] = b'0' + digit;
-            len += usize::from(shown);
-        }
-        len += 1;
-    }
-    out.write_str(str::from_utf8(&text[..len - 1]).expect("digits and dots are ASCII"))
+    let mut printed = [0; print::ROOM];
+    let len = print::ipv6(address, &mut printed);
+    (printed[..len] == *text.as_bytes()).then(|| address.octets())
 }
 
 /// Some rows of a `VARCHAR` column.
@@ -308,10 +309,19 @@ impl Texts {
                 }
                 pending.end += heap_len(tag);
             } else {
-                printed.clear();
-                self.stored(row).write(labels, &mut printed)?;
-                bytes.extend_from_slice(&self.heap[std::mem::take(&mut pending)]);
-                bytes.extend_from_slice(printed.as_bytes());
+                if !pending.is_empty() {
+                    bytes.extend_from_slice(&self.heap[std::mem::take(&mut pending)]);
+                }
+                if (0..FIRST_IPV4).contains(&tag) {
+                    printed.clear();
+                    TextKey::Tag(tag).write(labels, &mut printed)?;
+                    bytes.extend_from_slice(printed.as_bytes());
+                } else {
+                    let start = bytes.len();
+                    bytes.extend_from_slice(&[0; print::ROOM]);
+                    let len = self.stored(row).print_address(&mut bytes[start..])?;
+                    bytes.truncate(start + len);
+                }
             }
             offsets.push((bytes.len() + pending.len()) as i32);
         }

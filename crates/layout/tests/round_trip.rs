@@ -164,7 +164,7 @@ fn check(appends: &[Vec<Row>]) {
     let (table, directory) = (sent(&table), sent(&fragments[0].directory));
     assert_eq!(directory.summary(), summary);
     let stored: StoredDirectory = postcard::from_bytes(&stored(&directory)).unwrap();
-    assert_eq!(stored.unpack(directory.len()).as_ref(), Ok(&directory));
+    assert_eq!(stored.unpack(directory.len(), Arc::new(drop)).as_ref(), Ok(&directory));
 
     let mut expected = Vec::new();
     for (snapshot, rows) in appends.iter().enumerate() {
@@ -244,7 +244,7 @@ proptest! {
         for (place, byte) in damage {
             let mut bytes = stored(&directory);
             *place.get_mut(&mut bytes) = byte;
-            _ = postcard::from_bytes::<StoredDirectory>(&bytes).map(|forged| forged.unpack(directory.len()));
+            _ = postcard::from_bytes::<StoredDirectory>(&bytes).map(|forged| forged.unpack(directory.len(), Arc::new(drop)).map(|it| (it.clone(), it.strays())));
         }
     }
 

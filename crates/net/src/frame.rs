@@ -99,17 +99,29 @@ pub(crate) enum Kind {
     Alive,
 }
 
-/// Two bytes for each part. Times are in milliseconds.
-pub(crate) fn write_load(Load { short, long, disk, lag, is_refilling }: Load) -> [[u8; 2]; 5] {
+/// Two bytes for each part. Times are in milliseconds. The fifth is 0 unless the peer is refilling, and then 1 unless it names
+/// a day. The sixth is 0 unless it names one. Version 3 neither writes nor reads that.
+pub(crate) fn write_load(
+    Load { short, long, disk, lag, is_refilling, whole_from_day, mirrored_from_day }: Load,
+) -> [[u8; 2]; 6] {
     let [short, long, disk, lag] =
         [short, long, disk, lag].map(|time| u16::try_from(time.as_millis()).unwrap_or(u16::MAX));
-    [short, long, disk, lag, is_refilling.into()].map(u16::to_le_bytes)
+    let refill = if is_refilling { whole_from_day.map_or(1, |day| day.max(2)) } else { 0 };
+    [short, long, disk, lag, refill, mirrored_from_day.map_or(0, |day| day.max(1))].map(u16::to_le_bytes)
 }
 
 pub(crate) fn read_load(bytes: &[u8]) -> Load {
     let part = |place: usize| bytes.as_chunks().0.get(place).map_or(0, |&part| u16::from_le_bytes(part));
     let [short, long, disk, lag] = std::array::from_fn(|place| Duration::from_millis(part(place).into()));
-    Load { short, long, disk, lag, is_refilling: part(4) != 0 }
+    Load {
+        short,
+        long,
+        disk,
+        lag,
+        is_refilling: part(4) != 0,
+        whole_from_day: Some(part(4)).filter(|&day| day > 1),
+        mirrored_from_day: Some(part(5)).filter(|&day| day > 0),
+    }
 }
 
 /// A kind's place here is its byte on the wire.

@@ -26,6 +26,8 @@ struct State {
     lag: Lag,
     sampled: Option<Instant>,
     is_refilling: bool,
+    whole_from_day: Option<u16>,
+    mirrored_from_day: Option<u16>,
 }
 
 impl Gauges {
@@ -47,12 +49,25 @@ impl Net {
 
     pub fn load(&self) -> Load {
         let (load, state) = (self.0.host.load(), self.0.gauges.state.lock());
-        Load { lag: state.lag.lately(now()), is_refilling: state.is_refilling, ..load }
+        Load {
+            lag: state.lag.lately(now()),
+            is_refilling: state.is_refilling,
+            whole_from_day: state.whole_from_day,
+            mirrored_from_day: state.mirrored_from_day,
+            ..load
+        }
     }
 
-    /// See [`Load::is_refilling`].
-    pub fn set_refilling(&self, is_refilling: bool) {
-        self.0.gauges.state.lock().is_refilling = is_refilling;
+    /// With the last day since 1970 of which the peer lacks many fragments, if there is one. See [`Load::is_refilling`].
+    pub fn set_refilling(&self, last_day: Option<i64>) {
+        let state = &mut *self.0.gauges.state.lock();
+        state.is_refilling = last_day.is_some();
+        state.whole_from_day = last_day.and_then(|day| day.max(0).saturating_add(1).try_into().ok());
+    }
+
+    /// See [`Load::mirrored_from_day`].
+    pub fn set_mirrored_from(&self, day: Option<i64>) {
+        self.0.gauges.state.lock().mirrored_from_day = day.and_then(|day| day.max(1).try_into().ok());
     }
 
     /// It counts for a few seconds.

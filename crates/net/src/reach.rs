@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use flow::timing::STALL;
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -9,7 +10,8 @@ use crate::health::now;
 use crate::{Net, PeerId, Request};
 
 const LISTENING: Duration = Duration::from_millis(500);
-const LOOK_EVERY: Duration = Duration::from_millis(50);
+/// The answers are looked for so many times.
+const LOOKS: u32 = 10;
 
 #[derive(Serialize, Deserialize)]
 struct Reach(Vec<PeerId>);
@@ -19,31 +21,52 @@ impl Request for Reach {
     const NAME: &'static str = "net.reach";
 }
 
+/// The same for a query that waits, so it listens only for a few timeouts. It is sent from version 4 on.
+#[derive(Serialize, Deserialize)]
+struct Hear(Vec<PeerId>);
+
+impl Request for Hear {
+    type Reply = Vec<PeerId>;
+    const NAME: &'static str = "net.hear";
+}
+
 impl Net {
     /// It dials only the peers that `is_known` lets it.
-    pub fn serve_reach(&self, is_known: impl Fn(PeerId) -> bool + Send + Sync + 'static) {
+    pub fn serve_reach(&self, is_known: impl Fn(PeerId) -> bool + Clone + Send + Sync + 'static) {
         let net = self.clone();
-        self.serve(move |_, Reach(mut peers)| {
+        let listen = move |mut peers: Vec<PeerId>, is_awaited: bool| {
             peers.retain(|&peer| is_known(peer));
-            net.clone().those_that_answer(peers)
-        });
+            let listening = if is_awaited { net.usual().sure_after(STALL / 2) } else { LISTENING };
+            net.clone().those_that_answer(peers, listening.min(LISTENING))
+        };
+        let also = listen.clone();
+        self.serve(move |_, Reach(peers)| listen(peers, false));
+        self.serve(move |_, Hear(peers)| also(peers, true));
     }
 
-    async fn those_that_answer(self, peers: Vec<PeerId>) -> Vec<PeerId> {
+    async fn those_that_answer(self, peers: Vec<PeerId>, listening: Duration) -> Vec<PeerId> {
         let asked = now();
         let is_heard = |peer: &PeerId| self.estimate(*peer).heard >= Some(asked);
         peers.iter().for_each(|&peer| self.ping(peer, Duration::ZERO));
-        let all_heard = async {
-            while !peers.iter().all(is_heard) {
-                sleep(LOOK_EVERY).await;
+        for _ in 0..LOOKS {
+            if peers.iter().all(is_heard) {
+                break;
             }
-        };
-        _ = timeout(LISTENING, all_heard).await;
+            sleep(listening / LOOKS).await;
+        }
         peers.into_iter().filter(is_heard).collect()
     }
 
     /// Those of `others` that answer a ping of `peer` within half a second. `None` if it does not say so within a second.
     pub async fn reached_by(&self, peer: PeerId, others: &[PeerId]) -> Option<Vec<PeerId>> {
         timeout(LISTENING * 2, self.call(peer, Reach(others.to_vec()))).await.ok()?.ok()
+    }
+
+    /// As [`Net::reached_by`], but sooner where peers are prompt.
+    pub async fn heard_by(&self, peer: PeerId, others: &[PeerId]) -> Option<Vec<PeerId>> {
+        if self.gate().active < format::V4 {
+            return self.reached_by(peer, others).await;
+        }
+        self.within(LISTENING * 2, self.call(peer, Hear(others.to_vec()))).await?.ok()
     }
 }

@@ -18,12 +18,29 @@ mod portable {
         })
     }
 
-    /// Spreads the low bits of `bits` over the set bits of `mask`.
-    pub fn deposit(bits: u64, mask: u64) -> u64 {
-        match mask {
-            u64::MAX => bits,
-            _ => ranked(mask).fold(0, |spread, (rank, place)| spread | (place * (bits >> rank & 1))),
+    /// By four bits of a mask, and then by the bits to spread over them.
+    static SPREAD: [[u8; 16]; 16] = {
+        let (mut spread, mut cell) = ([[0; 16]; 16], 0);
+        while cell < 1024 {
+            let (mask, bits, place): (usize, usize, usize) = (cell / 64, cell / 4 % 16, cell % 4);
+            let rank = (mask & ((1 << place) - 1)).count_ones();
+            spread[mask][bits] |= ((mask >> place & bits >> rank & 1) << place) as u8;
+            cell += 1;
         }
+        spread
+    };
+
+    /// Spreads the low bits of `bits` over the set bits of `mask`.
+    pub fn deposit(mut bits: u64, mask: u64) -> u64 {
+        if mask == u64::MAX {
+            return bits;
+        }
+        (0..64).step_by(4).fold(0, |spread, shift| {
+            let places = (mask >> shift) as usize % 16;
+            let four = SPREAD[places][bits as usize % 16];
+            bits >>= places.count_ones();
+            spread | u64::from(four) << shift
+        })
     }
 
     /// Undoes [`deposit`].

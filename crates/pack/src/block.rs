@@ -10,7 +10,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use crate::Malformed;
-use crate::eights::{at_most, squeeze};
+use crate::eights::{STEP, at_most, squeeze, steps_of};
 use crate::frame::{Frame, Shape};
 use crate::framed::{Body, Framed, MOST_MARKS, Marks, Scratch, join};
 use crate::plane::{Plane, Room};
@@ -324,9 +324,9 @@ fn keep_only(words: &[u64], room: &mut Room) {
             kept += 64;
             continue;
         }
-        for (step, bits) in word.to_le_bytes().into_iter().enumerate() {
-            let eight = *room[index * 64 + step * 8..].first_chunk().expect("it is within the block");
-            room[kept % BLOCK..][..8].copy_from_slice(&squeeze(eight, bits));
+        for (step, bits) in steps_of(word, 64).enumerate() {
+            let numbers = *room[index * 64 + step * STEP..].first_chunk().expect("it is within the block");
+            room[kept % BLOCK..][..STEP].copy_from_slice(&squeeze(numbers, bits));
             kept += bits.count_ones() as usize;
         }
     }

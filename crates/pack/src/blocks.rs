@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use crate::Malformed;
-use crate::block::{BLOCK, BLOCK_WORDS, Block, Meaning, bits_of};
+use crate::block::{BLOCK, Block, Meaning, bits_of};
 use crate::dictionary::Dictionary;
 use crate::framed::Scratch;
-use crate::selection::{is_clear, narrow};
+use crate::selection::narrow;
 use crate::varint::Cursor;
+use crate::{Malformed, Selection};
 
 /// What must be known to read any block of a vector.
 #[derive(Clone, Copy)]
@@ -133,9 +133,9 @@ impl Blocks {
         self.over(range).for_each(|(block, part)| block.decode_narrow(part, scratch, out))
     }
 
-    pub fn select(&self, words: &[u64], out: &mut Vec<i64>) {
+    pub fn select(&self, lines: &Selection, out: &mut Vec<i64>) {
         let scratch = &mut Scratch::default();
-        for (index, words) in words.chunks(BLOCK_WORDS).enumerate().filter(|(_, words)| !is_clear(words)) {
+        for (index, words) in lines.blocks() {
             self.fetch(self.block(index), Which::Set(words), scratch, out);
         }
     }
@@ -153,18 +153,16 @@ impl Blocks {
         sums.fold(0, i128::wrapping_add)
     }
 
-    pub fn retain_between(&self, lo: i64, hi: i64, words: &mut [u64]) {
+    pub fn retain_between(&self, lo: i64, hi: i64, lines: &mut Selection) {
         let step = i64::from(self.style.step);
         let stored = match &self.dictionary {
             None => Some((lo.div_euclid(step) + i64::from(lo.rem_euclid(step) > 0), hi.div_euclid(step))),
             Some(dictionary) => dictionary.codes_between(lo, hi),
         };
         let (scratch, mut values) = (&mut Scratch::default(), Vec::new());
-        for (index, words) in words.chunks_mut(BLOCK_WORDS).enumerate().filter(|(_, words)| !is_clear(words))
-        {
+        lines.clear_in_blocks(|index, words| {
             if let Some((lo, hi)) = stored {
-                self.block(index).retain_between(lo, hi, scratch, words);
-                continue;
+                return self.block(index).retain_between(lo, hi, scratch, words);
             }
             values.clear();
             self.fetch(self.block(index), Which::Set(words), scratch, &mut values);
@@ -174,7 +172,7 @@ impl Blocks {
                 .zip(&values)
                 .for_each(|(flag, &value)| *flag = u8::from((lo <= value) & (value <= hi)));
             narrow(words, &bits_of(&flags));
-        }
+        });
     }
 }
 

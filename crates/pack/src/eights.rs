@@ -1,21 +1,37 @@
-//! Steps on eight numbers at once, which the compiler does not find for itself.
+//! Steps on several numbers at once, which the compiler does not find for itself.
+//!
+//! Weaving and squeezing take as many as one vector holds, so their loops go by [`STEP`]. The others take eight.
 
-#[cfg(all(target_arch = "x86_64", target_feature = "avx2"))]
+#[cfg(target_feature = "avx2")]
 pub use self::avx2::{at_most, signs, squeeze, unpacker, weave};
-#[cfg(not(all(target_arch = "x86_64", target_feature = "avx2")))]
-pub use self::portable::{at_most, signs, squeeze, unpacker, weave};
+#[cfg(not(target_feature = "avx2"))]
+pub use self::portable::unpacker;
+#[cfg(not(target_feature = "sse4.1"))]
+pub use self::portable::{at_most, signs, squeeze, weave};
+#[cfg(all(target_feature = "sse4.1", not(target_feature = "avx2")))]
+pub use self::sse4::{at_most, signs, squeeze, weave};
 
-/// Eight numbers, and a base to add to each.
-pub type Side = ([u32; 8], u32);
+pub const STEP: usize = if cfg!(target_feature = "avx2") { 8 } else { 4 };
+
+pub type Step = [u32; STEP];
+/// Some numbers, and a base to add to each.
+pub type Side = (Step, u32);
+
+/// The first `len` bits of a word, a step at a time.
+#[inline(always)]
+pub fn steps_of(word: u64, len: usize) -> impl Iterator<Item = u8> {
+    (0..len / STEP).map(move |step| (word >> (step * STEP)) as u8 & u8::MAX >> (8 - STEP))
+}
+
 /// Eight numbers of up to 32 bits, end to end, and whatever follows them.
 pub type Stretch = [u8; 32];
 
-#[cfg(any(test, not(all(target_arch = "x86_64", target_feature = "avx2"))))]
+#[allow(dead_code, reason = "which of these are used depends on the processor")]
 mod portable {
-    use super::{Side, Stretch};
+    use super::{STEP, Side, Step, Stretch};
 
     /// The next of `set` for each set bit of `bits`, and the next of `clear` for each clear one.
-    pub fn weave(set: Side, clear: Side, bits: u8) -> [u32; 8] {
+    pub fn weave(set: Side, clear: Side, bits: u8) -> Step {
         std::array::from_fn(|place| {
             let rank = (bits & ((1 << place) - 1)).count_ones() as usize;
             let (set, clear) = (set.0[rank].wrapping_add(set.1), clear.0[place - rank].wrapping_add(clear.1));
@@ -24,8 +40,8 @@ mod portable {
     }
 
     /// The numbers whose bits are set, and then zeros or any of the numbers.
-    pub fn squeeze(numbers: [u32; 8], bits: u8) -> [u32; 8] {
-        let (mut kept, mut len) = ([0; 8], 0);
+    pub fn squeeze(numbers: Step, bits: u8) -> Step {
+        let (mut kept, mut len) = ([0; STEP], 0);
         for (place, number) in numbers.into_iter().enumerate() {
             kept[len] = number;
             len += usize::from(bits >> place & 1);
@@ -55,7 +71,60 @@ mod portable {
     }
 }
 
-#[cfg(all(target_arch = "x86_64", target_feature = "avx2"))]
+/// For the Atoms in many switches.
+#[cfg(all(target_feature = "sse4.1", not(target_feature = "avx2")))]
+mod sse4 {
+    use safe_arch::*;
+
+    use super::{Side, Step};
+
+    /// For each four bits, the shuffles of bytes that spread numbers over the set places, and that gather them from there.
+    static SHUFFLES: [[[u8; 16]; 2]; 16] = {
+        let (mut shuffles, mut cell) = ([[[0x80; 16]; 2]; 16], 0);
+        while cell < 256 {
+            let (bits, place, byte): (usize, usize, usize) = (cell / 16, cell / 4 % 4, cell % 4);
+            let rank = (bits & ((1 << place) - 1)).count_ones() as usize;
+            if bits >> place & 1 == 1 {
+                shuffles[bits][0][place * 4 + byte] = (rank * 4 + byte) as u8;
+                shuffles[bits][1][rank * 4 + byte] = (place * 4 + byte) as u8;
+            }
+            cell += 1;
+        }
+        shuffles
+    };
+
+    #[inline(always)]
+    pub fn weave(set: Side, clear: Side, bits: u8) -> Step {
+        let spread = |(numbers, base): Side, bits: u8| {
+            let numbers = add_i32_m128i(numbers.into(), [base; 4].into());
+            shuffle_av_i8z_all_m128i(numbers, SHUFFLES[usize::from(bits % 16)][0].into())
+        };
+        (spread(set, bits) | spread(clear, !bits)).into()
+    }
+
+    #[inline(always)]
+    pub fn squeeze(numbers: Step, bits: u8) -> Step {
+        shuffle_av_i8z_all_m128i(numbers.into(), SHUFFLES[usize::from(bits % 16)][1].into()).into()
+    }
+
+    #[inline(always)]
+    pub fn at_most([a, b, c, d, e, f, g, h]: [u32; 8], first: u32, span: u32) -> u8 {
+        let bits = |numbers: Step| {
+            let above = sub_i32_m128i(numbers.into(), [first; 4].into());
+            let inside = cmp_eq_mask_i32_m128i(min_u32_m128i(above, [span; 4].into()), above);
+            move_mask_m128(cast_to_m128_from_m128i(inside)) as u8
+        };
+        bits([a, b, c, d]) | bits([e, f, g, h]) << 4
+    }
+
+    #[inline(always)]
+    pub fn signs(flags: [i8; 32]) -> u32 {
+        let half = |half: usize| move_mask_i8_m128i(flags.as_chunks::<16>().0[half].into()) as u32;
+        half(0) | half(1) << 16
+    }
+}
+
+#[cfg(target_feature = "avx2")]
 mod avx2 {
     use safe_arch::*;
 
@@ -133,11 +202,12 @@ mod avx2 {
 proptest::proptest! {
     #[test]
     fn the_portable_versions_agree(set: Side, clear: Side, bits: u8, bytes: Stretch, width in 1..=32usize) {
+        let (eight, bits) = (std::array::from_fn(|place| [set.0, clear.0].concat()[place]), bits >> (8 - STEP));
         assert_eq!(portable::weave(set, clear, bits), weave(set, clear, bits));
         assert_eq!(portable::signs(bytes.map(u8::cast_signed)), signs(bytes.map(u8::cast_signed)));
         let kept = ..bits.count_ones() as usize;
         assert_eq!(portable::squeeze(set.0, bits)[kept], squeeze(set.0, bits)[kept]);
-        assert_eq!(portable::at_most(set.0, set.1, clear.1), at_most(set.0, set.1, clear.1));
+        assert_eq!(portable::at_most(eight, set.1, clear.1), at_most(eight, set.1, clear.1));
         assert_eq!(portable::unpacker(width)(&bytes), unpacker(width)(&bytes));
     }
 }

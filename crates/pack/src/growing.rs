@@ -39,6 +39,10 @@ impl Growing {
         self.first_set = self.first_set.or_else(|| Some(start + first_set()?));
         if self.tail.len() >= BLOCK {
             let (blocks, rest) = self.tail.as_chunks::<BLOCK>();
+            // Lanes grow side by side to megabytes, and would all double at once.
+            if self.bytes.capacity() - self.bytes.len() < 2 * size_of_val(blocks) {
+                self.bytes.reserve_exact(2 * size_of_val(blocks) + self.bytes.len() / 8);
+            }
             for block in blocks {
                 Block::write(block, Shape::quickest(block), &mut self.bytes);
                 self.ends.push(self.bytes.len().try_into().expect("a lane is under 4 GiB"));

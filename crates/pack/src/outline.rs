@@ -7,7 +7,6 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::block::BLOCK_WORDS;
 use crate::blocks::{Blocks, Style};
 use crate::{Malformed, Packed, Selection};
 
@@ -42,10 +41,10 @@ impl Outline {
     /// The runs of blocks that a scan of `selection` needs.
     pub fn runs(&self, selection: &Selection) -> Vec<Range<usize>> {
         let dictionary = self.style.dictionary();
-        let blocks = selection.words().chunks(BLOCK_WORDS).enumerate().take(dictionary.start);
-        let selected = blocks.filter(|(_, words)| !crate::selection::is_clear(words)).map(|(index, _)| index);
+        let selected =
+            selection.blocks().map(|(index, _)| index).take_while(move |&index| index < dictionary.start);
         let mut runs: Vec<Range<usize>> = Vec::new();
-        for index in selected.chain(dictionary) {
+        for index in selected.chain(self.style.dictionary()) {
             match runs.last_mut() {
                 Some(last) if last.end == index => last.end += 1,
                 _ => runs.push(index..index + 1),

@@ -279,7 +279,7 @@ impl Packed {
         out.reserve(count);
         match &self.form {
             Form::Zeros => out.resize(out.len() + count, 0),
-            Form::Blocks(blocks) => blocks.select(selection.words(), out),
+            Form::Blocks(blocks) => blocks.select(selection, out),
             Form::Text { text, .. } => out.extend(selection.ones().map(|line| text.word(line))),
         }
     }
@@ -299,9 +299,9 @@ impl Packed {
         match &self.form {
             Form::Zeros if (lo..=hi).contains(&0) => {}
             Form::Zeros => selection.clear_some(|words| words.fill(0)),
-            Form::Blocks(blocks) => selection.clear_some(|words| blocks.retain_between(lo, hi, words)),
-            Form::Text { text, .. } => selection.clear_some(|words| {
-                for (first, word) in (0..).step_by(64).zip(words) {
+            Form::Blocks(blocks) => blocks.retain_between(lo, hi, selection),
+            Form::Text { text, .. } => selection.clear_in_blocks(|block, words| {
+                for (first, word) in (block * BLOCK..).step_by(64).zip(words) {
                     let values = (first..self.len.min(first + 64)).map(|index| text.word(index));
                     *word &= values.rev().fold(0, |keep, v| keep << 1 | u64::from((lo..=hi).contains(&v)));
                 }

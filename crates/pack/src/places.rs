@@ -1,7 +1,8 @@
 //! From tests to bits, and from bits to places and ranks, with no branch for each value.
 
 use crate::Selection;
-use crate::eights::{signs, squeeze};
+use crate::block::BLOCK_WORDS;
+use crate::eights::{STEP, Step, signs, squeeze, steps_of};
 use crate::selection::{count_ones, ones};
 
 /// With fewer set bits than this in a word, on average, each is found by itself.
@@ -44,20 +45,37 @@ pub fn places(words: &[u64]) -> Vec<u32> {
     if count < words.len() * FEW_IN_A_WORD {
         ones(words).for_each(|place| (places[filled], filled) = (first + place as u32, filled + 1));
     } else {
-        let mut eight: [u32; 8] = std::array::from_fn(|place| first + place as u32);
+        let mut next: Step = std::array::from_fn(|place| first + place as u32);
         for word in words {
             let room: &mut [u32; 72] = places[filled..].first_chunk_mut().expect("there is slack");
             let mut found = 0;
-            for bits in word.to_le_bytes() {
-                room[found % 64..][..8].copy_from_slice(&squeeze(eight, bits));
+            for bits in steps_of(*word, 64) {
+                room[found % 64..][..STEP].copy_from_slice(&squeeze(next, bits));
                 found += bits.count_ones() as usize;
-                eight.iter_mut().for_each(|place| *place += 8);
+                next.iter_mut().for_each(|place| *place += STEP as u32);
             }
             filled += found;
         }
     }
     places.truncate(count);
     places
+}
+
+/// Appends the `numbers` whose bits are set in `words`.
+pub fn pick(numbers: &[u32], words: &[u64], out: &mut Vec<u32>) {
+    let ((whole, rest), mut filled) = (numbers.as_chunks::<64>(), out.len());
+    out.resize(filled + count_ones(words) + 72, 0);
+    for (numbers, word) in whole.iter().zip(words) {
+        let room: &mut [u32; 72] = out[filled..].first_chunk_mut().expect("there is slack");
+        let mut found = 0;
+        for (&step, bits) in numbers.as_chunks().0.iter().zip(steps_of(*word, 64)) {
+            room[found % 64..][..STEP].copy_from_slice(&squeeze(step, bits));
+            found += bits.count_ones() as usize;
+        }
+        filled += found;
+    }
+    out.truncate(filled);
+    out.extend(ones(words.get(whole.len()..).unwrap_or_default()).filter_map(|place| rest.get(place)));
 }
 
 /// A selection that tells at once how many of its lines come before any other.
@@ -74,15 +92,35 @@ impl Ranked {
             count += word.count_ones();
             count - word.count_ones()
         };
-        Ranked { before_word: lines.words().iter().map(before).collect(), lines }
+        Ranked { before_word: lines.held_words().iter().map(before).collect(), lines }
     }
 
     /// How many lines before this one are selected.
     #[inline]
     pub fn before(&self, line: usize) -> usize {
-        match self.before_word.get(line / 64).zip(self.lines.words().get(line / 64)) {
-            Some((before, word)) => (before + (word & ((1 << (line % 64)) - 1)).count_ones()) as usize,
+        let bit = self.lines.bit_of(line);
+        match self.before_word.get(bit / 64).zip(self.lines.held_words().get(bit / 64)) {
+            Some((before, word)) => (before + (word & ((1 << (bit % 64)) - 1)).count_ones()) as usize,
             None => self.lines.count(),
+        }
+    }
+
+    /// Takes each selected line to begin a run. `values` has one for each of `lines`, and `visit` is shown each with the
+    /// number of its line's run. Lines past the end are in the last.
+    #[inline(always)]
+    pub fn with_runs<T>(&self, lines: &Selection, mut values: &mut [T], visit: impl Fn(&mut T, usize)) {
+        assert!(self.lines.contains(0) && self.before_word.len() == self.lines.len().div_ceil(64));
+        let firsts = self.lines.words();
+        for (block, words) in lines.blocks() {
+            for (index, &(mut word)) in (block * BLOCK_WORDS..).zip(words) {
+                let before = self.before_word.get(index).map_or(self.lines.count(), |&it| it as usize);
+                let firsts = firsts.get(index).copied().unwrap_or(0);
+                for value in values.split_off_mut(..word.count_ones() as usize).expect("each line has one") {
+                    let rest = word & word.wrapping_sub(1);
+                    visit(value, before + (firsts & (word ^ word.wrapping_sub(1))).count_ones() as usize - 1);
+                    word = rest;
+                }
+            }
         }
     }
 
@@ -110,9 +148,18 @@ proptest::proptest! {
         let plain = Vec::from_iter((0..draws.len() as u32).filter(|&line| draws[line as usize].0 < under));
         let bits = bits_where(&draws, |(draw, _)| draw < under);
         assert_eq!(places(&bits), plain);
+        let mut picked = vec![7];
+        pick(&Vec::from_iter(0..draws.len() as u32), &bits, &mut picked);
+        assert_eq!(picked[1..], plain);
         let (ranked, mut chosen) = (Ranked::new(Selection::from_words(bits, draws.len())), Selection::none(plain.len()));
         (0..plain.len()).filter(|&run| draws[run].1).for_each(|run| chosen.set(run));
         let runs = ranked.runs(&chosen);
+        if plain.first() == Some(&0) {
+            let lines = Selection::from_words(bits_where(&draws.repeat(2), |(_, on)| on), 2 * draws.len());
+            let mut numbers = vec![0; lines.count()];
+            ranked.with_runs(&lines, &mut numbers, |number, run| *number = run);
+            assert!(numbers.into_iter().eq(lines.ones().map(|line| ranked.before(line + 1) - 1)));
+        }
         for line in 0..draws.len() {
             let begun = plain.partition_point(|&first| first as usize <= line);
             assert_eq!(ranked.before(line + 1), begun);

@@ -1,16 +1,27 @@
 //! A bitmap over one stripe's lines. Bits past the end are always clear, so whole words can be counted.
+//!
+//! A large stripe's bitmap has 24 kB, and most steps want a few of its blocks. So a selection may [hold](held) only those,
+//! and then costs what they do. No result depends on which blocks it holds.
+
+mod codec;
+mod held;
+mod sets;
 
 use std::borrow::Cow;
 use std::ops::Range;
 
+use self::held::Listed;
 use crate::MAX_LEN;
-use crate::bits::{deposit, extract};
-use crate::block::BLOCK_WORDS;
+use crate::bits::deposit;
+use crate::block::{BLOCK, BLOCK_WORDS};
 
 /// Which of a stripe's lines are selected.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default)]
 pub struct Selection {
+    /// Of the blocks that it holds, end to end.
     words: Vec<u64>,
+    /// `None` if it holds them all.
+    listed: Option<Box<Listed>>,
     len: usize,
     /// Every step asks for it, several times for each stripe.
     count: usize,
@@ -19,7 +30,15 @@ pub struct Selection {
 impl Selection {
     pub fn none(len: usize) -> Selection {
         assert!(len <= MAX_LEN, "a selection of {len} lines is too long");
-        Selection { words: vec![0; len.div_ceil(64)], len, count: 0 }
+        Selection { words: vec![0; len.div_ceil(64)], listed: None, len, count: 0 }
+    }
+
+    /// Like [`Selection::none`], for lines that will be set in order, and may be in few of the blocks.
+    pub fn few(len: usize) -> Selection {
+        match len {
+            ..=BLOCK => Selection::none(len),
+            _ => Selection::of_blocks(Vec::new(), Vec::new(), len),
+        }
     }
 
     pub fn all(len: usize) -> Selection {
@@ -33,17 +52,12 @@ impl Selection {
         if let Some(partial) = words.get_mut(len / 64) {
             *partial &= (1 << (len % 64)) - 1;
         }
-        Selection { count: count_ones(&words), words, len }
+        Selection { count: count_ones(&words), words, listed: None, len }
     }
 
-    #[inline]
-    pub fn words(&self) -> &[u64] {
-        &self.words
-    }
-
-    /// `edit` only clears bits.
+    /// `edit` only clears bits, of the blocks that are held.
     pub(crate) fn clear_some(&mut self, edit: impl FnOnce(&mut [u64])) {
-        edit(&mut self.words);
+        edit(self.words_mut());
         self.count = count_ones(&self.words);
     }
 
@@ -65,10 +79,13 @@ impl Selection {
         self.count == 0
     }
 
-    /// If no line is selected it becomes of no lines, which cost nothing to count, copy or send.
+    /// Lets go of the blocks with no selected line, if those are surely most. If no line is selected it becomes of no lines,
+    /// which cost nothing to count, copy or send.
     pub fn shed(&mut self) {
         if self.is_empty() {
             *self = Selection::default();
+        } else if self.count * 2 * BLOCK_WORDS < self.words.len() {
+            *self = self.part(0..self.words.len());
         }
     }
 
@@ -76,15 +93,9 @@ impl Selection {
         self.count() == self.len
     }
 
-    /// Whether every line of `other` is selected here too. They may differ in length.
-    pub fn covers(&self, other: &Selection) -> bool {
-        let (shared, beyond) = other.words.split_at(self.words.len().min(other.words.len()));
-        shared.iter().zip(&self.words).all(|(theirs, mine)| theirs & !mine == 0) && is_clear(beyond)
-    }
-
     #[inline]
     pub fn contains(&self, line: usize) -> bool {
-        self.words.get(line / 64).is_some_and(|word| word >> (line % 64) & 1 == 1)
+        self.block(line / BLOCK).get(line % BLOCK / 64).is_some_and(|word| word >> (line % 64) & 1 == 1)
     }
 
     #[inline]
@@ -100,88 +111,82 @@ impl Selection {
 
     #[inline]
     fn set_bits(&mut self, index: usize, mask: u64) {
+        let index = self.hold(index);
         self.count += (mask & !self.words[index]).count_ones() as usize;
         self.words[index] |= mask;
     }
 
     #[inline]
     pub fn clear_range(&mut self, lines: Range<usize>) {
-        for (index, mask) in masks(lines, self.len) {
+        for (index, mask) in self.held_masks(lines) {
             self.count -= (mask & self.words[index]).count_ones() as usize;
-            self.words[index] &= !mask;
+            self.words_mut()[index] &= !mask;
         }
     }
 
     #[inline]
     pub fn count_range(&self, lines: Range<usize>) -> usize {
-        masks(lines, self.len).map(|(index, mask)| (self.words[index] & mask).count_ones() as usize).sum()
-    }
-
-    pub fn and(&mut self, other: &Selection) {
-        self.combine(other, |mine, theirs| mine & theirs);
-    }
-
-    pub fn or(&mut self, other: &Selection) {
-        self.combine(other, |mine, theirs| mine | theirs);
-    }
-
-    pub fn and_not(&mut self, other: &Selection) {
-        self.combine(other, |mine, theirs| mine & !theirs);
-    }
-
-    fn combine(&mut self, other: &Selection, operation: impl Fn(u64, u64) -> u64) {
-        assert_eq!(self.len, other.len, "the selections are of different stripes");
-        self.words.iter_mut().zip(&other.words).for_each(|(mine, &theirs)| *mine = operation(*mine, theirs));
-        self.count = count_ones(&self.words);
+        self.held_masks(lines).map(|(index, mask)| (self.words[index] & mask).count_ones() as usize).sum()
     }
 
     /// The selected lines, in order.
     pub fn ones(&self) -> impl Iterator<Item = usize> + '_ {
-        ones(&self.words)
+        ones(&self.words).map(|bit| self.line_of(bit))
     }
 
-    /// Cuts it, between blocks, into selections of about `rows` lines. None is empty, and each may end with its last
-    /// block.
+    /// The same, all at once.
+    pub fn places(&self) -> Vec<u32> {
+        let mut places = crate::places(&self.words);
+        if self.listed.is_some() {
+            places.iter_mut().for_each(|bit| *bit = self.line_of(*bit as usize) as u32);
+        }
+        places
+    }
+
+    /// Cuts it, between blocks, into selections of about `rows` lines. None is empty.
     pub fn parts(&self, rows: usize) -> impl Iterator<Item = Cow<'_, Selection>> {
+        self.cuts(rows).map(|words| self.part_or_all(words))
+    }
+
+    /// The words of each part.
+    fn cuts(&self, rows: usize) -> impl Iterator<Item = Range<usize>> {
         let (mut left, mut end) = (self.count(), 0);
         std::iter::from_fn(move || {
-            if left == 0 {
-                return None;
-            }
             // A small remainder is not worth a part of its own.
             let (start, to_leave) = (end, if left < rows + rows / 2 { 0 } else { left - rows });
-            if (start, to_leave) == (0, 0) {
-                left = 0;
-                return Some(Cow::Borrowed(self));
+            if to_leave == 0 {
+                return (std::mem::take(&mut left) > 0).then_some(start..self.words.len());
             }
-            let before = left;
             while left > to_leave {
                 let block = &self.words[end..self.words.len().min(end + BLOCK_WORDS)];
                 (left, end) = (left - count_ones(block), end + block.len());
             }
-            let mut words = vec![0; end];
-            words[start..].copy_from_slice(&self.words[start..end]);
-            Some(Cow::Owned(Selection { words, len: self.len.min(end * 64), count: before - left }))
+            Some(start..end)
         })
+    }
+
+    fn part_or_all(&self, words: Range<usize>) -> Cow<'_, Selection> {
+        if words.len() == self.words.len() { Cow::Borrowed(self) } else { Cow::Owned(self.part(words)) }
     }
 
     /// The first selected line from `line` on.
     #[inline]
     pub fn next_from(&self, line: usize) -> Option<usize> {
-        let rest = self.words.get(line / 64)? >> (line % 64);
+        let bit = self.bit_of(line);
+        let rest = self.words.get(bit / 64)? >> (bit % 64);
         if rest != 0 {
-            return Some(line + rest.trailing_zeros() as usize);
+            return Some(self.line_of(bit + rest.trailing_zeros() as usize));
         }
-        let index = (line / 64 + 1..self.words.len()).find(|&index| self.words[index] != 0)?;
-        Some(index * 64 + self.words[index].trailing_zeros() as usize)
+        let index = (bit / 64 + 1..self.words.len()).find(|&index| self.words[index] != 0)?;
+        Some(self.line_of(index * 64 + self.words[index].trailing_zeros() as usize))
     }
 
     /// The last selected line before `line`. There must be one.
     pub fn last_before(&self, line: usize) -> usize {
         let words =
-            masks(0..line.min(self.len), self.len).map(|(index, mask)| (index, self.words[index] & mask));
+            self.held_masks(0..line.min(self.len)).map(|(index, mask)| (index, self.words[index] & mask));
         let (index, word) = words.rev().find(|&(_, word)| word != 0).expect("a line is selected");
-        index * 64 + word.ilog2() as usize
+        self.line_of(index * 64 + word.ilog2() as usize)
     }
 
     /// Keeps some of the selected lines. `keep` has one bit for each of them, in order.
@@ -195,14 +200,11 @@ impl Selection {
         rows: usize,
         mut keep: impl FnMut(&Selection) -> Result<Vec<u64>, E>,
     ) -> Result<(), E> {
-        let (mut words, mut start) = (self.words.clone(), 0);
-        for part in self.parts(rows) {
-            narrow(
-                &mut words[std::mem::replace(&mut start, part.words.len())..part.words.len()],
-                &keep(&part)?,
-            );
+        let mut kept = self.words.clone();
+        for words in self.cuts(rows) {
+            narrow(&mut kept[words.clone()], &keep(&self.part_or_all(words))?);
         }
-        *self = Selection::from_words(words, self.len);
+        self.clear_some(|words| words.copy_from_slice(&kept));
         Ok(())
     }
 
@@ -210,32 +212,17 @@ impl Selection {
     pub fn ranks(&self, lines: impl Iterator<Item = usize>) -> impl Iterator<Item = usize> {
         let (mut index, mut before) = (0, 0);
         lines.map(move |line| {
-            let line = line.min(self.len);
-            for word in &self.words[index..line / 64] {
+            let bit = self.bit_of(line.min(self.len));
+            for word in &self.words[index..bit / 64] {
                 before += word.count_ones() as usize;
             }
-            index = line / 64;
+            index = bit / 64;
             before
                 + self
                     .words
                     .get(index)
-                    .map_or(0, |word| (word & ((1 << (line % 64)) - 1)).count_ones() as usize)
+                    .map_or(0, |word| (word & ((1 << (bit % 64)) - 1)).count_ones() as usize)
         })
-    }
-
-    /// One bit for each line of `others`, in order: whether it is selected here too. It undoes [`Selection::narrow`].
-    pub fn among(&self, others: &Selection) -> Vec<u64> {
-        assert_eq!(self.len, others.len, "the selections are of different stripes");
-        let mut bits = vec![0; others.count() / 64 + 2];
-        let mut filled = 0;
-        for (&mine, &theirs) in self.words.iter().zip(&others.words).filter(|(_, theirs)| **theirs != 0) {
-            let shifted = u128::from(extract(mine, theirs)) << (filled % 64);
-            bits[filled / 64] |= shifted as u64;
-            bits[filled / 64 + 1] = (shifted >> 64) as u64;
-            filled += theirs.count_ones() as usize;
-        }
-        bits.truncate(filled.div_ceil(64));
-        bits
     }
 }
 
@@ -273,13 +260,15 @@ pub(crate) fn count_ones(words: &[u64]) -> usize {
     words.iter().map(|word| word.count_ones() as usize).sum()
 }
 
+#[inline]
 pub(crate) fn ones(words: &[u64]) -> impl Iterator<Item = usize> + '_ {
-    words.iter().enumerate().flat_map(|(index, &word)| {
-        let mut rest = word;
-        (0..word.count_ones()).map(move |_| {
-            let bit = rest.trailing_zeros() as usize;
-            rest &= rest - 1;
-            index * 64 + bit
-        })
+    let (mut next, mut rest) = (0, 0u64);
+    std::iter::from_fn(move || {
+        while rest == 0 {
+            (rest, next) = (*words.get(next)?, next + 1);
+        }
+        let bit = rest.trailing_zeros() as usize;
+        rest &= rest - 1;
+        Some((next - 1) * 64 + bit)
     })
 }

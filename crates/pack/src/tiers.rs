@@ -5,13 +5,13 @@
 //!          a bit for each number that is set if it is in this tier (unless none are left), a plane of its own numbers
 //! ```
 //! It is a prefix code whose bits are kept apart from the numbers, so every tier is still unpacked in bulk, and the
-//! tiers are woven together eight numbers at a step. Forged counts and bits give wrong numbers, but never a panic.
+//! tiers are woven together several numbers at a step. Forged counts and bits give wrong numbers, but never a panic.
 
 use std::ops::Range;
 
 use crate::Malformed;
 use crate::block::{BLOCK, BLOCK_WORDS, Ranks, bits_within};
-use crate::eights::weave;
+use crate::eights::{STEP, at_most, squeeze, steps_of, weave};
 use crate::frame::Frame;
 use crate::plane::{Plane, Room};
 use crate::selection::{is_clear, narrow};
@@ -173,11 +173,14 @@ impl<'a> Tiers<'a> {
         let other_base = rest.unpack_less_base(next_other..ends.1, others, out, mine);
         own.unpack(next_mine..ends.0, mine);
 
-        let eight = |room: &Room, at: usize| *room[at % BLOCK..].first_chunk().expect("a room has slack");
-        for (woven, &bits) in out.as_chunks_mut().0[steps.clone()].iter_mut().zip(&sieve[steps.clone()]) {
-            *woven = weave((eight(mine, next_mine), base), (eight(others, next_other), other_base), bits);
-            let taken = bits.count_ones() as usize;
-            (next_mine, next_other) = (next_mine + taken, next_other + 8 - taken);
+        let step = |room: &Room, at: usize| *room[at % BLOCK..].first_chunk().expect("a room has slack");
+        for (eight, &bits) in out.as_chunks_mut::<8>().0[steps.clone()].iter_mut().zip(&sieve[steps.clone()])
+        {
+            for (woven, bits) in eight.as_chunks_mut().0.iter_mut().zip(steps_of(bits.into(), 8)) {
+                *woven = weave((step(mine, next_mine), base), (step(others, next_other), other_base), bits);
+                let taken = bits.count_ones() as usize;
+                (next_mine, next_other) = (next_mine + taken, next_other + STEP - taken);
+            }
         }
         // Forged counts or bits must not show what an earlier scan left in the rooms.
         let padding = (steps.end * 8).saturating_sub(self.len);
@@ -205,8 +208,6 @@ fn count_ones(bytes: &[u8]) -> usize {
 
 /// Moves out the numbers that `frame` holds, and says which they were. That cannot be predicted, so it is no branch.
 fn take_held(numbers: &mut Vec<u32>, frame: Frame) -> (Vec<u32>, Vec<u8>) {
-    use crate::eights::{at_most, squeeze};
-
     let (len, first) = (numbers.len(), frame.base as u32);
     let span = frame.max_offset().min((u32::MAX - first).into()) as u32;
     if span == u32::MAX {
@@ -215,11 +216,14 @@ fn take_held(numbers: &mut Vec<u32>, frame: Frame) -> (Vec<u32>, Vec<u8>) {
     numbers.resize(len.next_multiple_of(8), 0);
     let (mut held, mut sieve, mut taken) = (vec![0; numbers.len()], vec![0; len.div_ceil(8)], 0);
     for (place, bits) in (0..).step_by(8).zip(&mut sieve) {
-        let eight = *numbers[place..].first_chunk().expect("they were padded");
+        let eight: [u32; 8] = *numbers[place..].first_chunk().expect("they were padded");
         *bits = at_most(eight, first, span) & (u8::MAX >> (place + 8).saturating_sub(len));
-        held[taken..][..8].copy_from_slice(&squeeze(eight, *bits));
-        numbers[place - taken..][..8].copy_from_slice(&squeeze(eight, !*bits));
-        taken += bits.count_ones() as usize;
+        let steps = eight.as_chunks().0.iter().zip(steps_of((*bits).into(), 8));
+        for (place, (&step, bits)) in (place..).step_by(STEP).zip(steps) {
+            held[taken..][..STEP].copy_from_slice(&squeeze(step, bits));
+            numbers[place - taken..][..STEP].copy_from_slice(&squeeze(step, !bits));
+            taken += bits.count_ones() as usize;
+        }
     }
     held.truncate(taken);
     numbers.truncate(len - taken);

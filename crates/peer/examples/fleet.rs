@@ -163,8 +163,18 @@ async fn commit(rate: u64, file: &str) {
     ) = open(file);
     let net =
         Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await.expect("its port");
-    let config =
-        catalog::Config { domain, cell: None, zone: None, seeds, founding, settings: settings.catalog };
+    // The voters hang up on a program below the cluster's floor.
+    net.run_as(shardcount_peer::PROGRAM, None);
+    let config = catalog::Config {
+        domain,
+        cell: None,
+        zone: None,
+        seeds,
+        founding,
+        settings: settings.catalog,
+        last_term_of_copy: None,
+        vote_turn: Duration::ZERO,
+    };
     let catalog = Catalog::start(config, host, net).await.expect("its files");
     catalog.placed().await;
     let mut homes = Vec::new();

@@ -3,6 +3,7 @@
 //! A root sees too few queries to know how many are running. So while there is lag it tells three *ushers* of each query, for
 //! as long as that runs. All roots choose the same three, from the peers without duties, who are the last to fall behind. The
 //! first usher to answer decides. A query that finds no room waits in line for a moment, so that a chance burst refuses none.
+//! Unless the lag is great, the query is planned and reads its snapshot meanwhile, so that asking adds no round trip.
 //!
 //! On crowded cores every root is silent for a moment, and an eager client then sends a copy to another, which it withdraws
 //! when the first stirs. That would double the work of each burst. So a query waits a moment if another root has just begun the same.
@@ -19,7 +20,7 @@ use futures::{FutureExt, StreamExt};
 use net::{PeerId, Request};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, SetOnce};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{Error, Peer};
@@ -36,6 +37,9 @@ const LONGEST_FOR_AN_ANSWER: Duration = Duration::from_millis(900);
 
 /// A root, and its number for a statement.
 type QueryId = (PeerId, u64);
+
+/// Set once a statement may give other peers work.
+pub(crate) type Admission = SetOnce<()>;
 
 /// Stays open for as long as the query waits or runs, so it also ends when the root does.
 #[derive(Serialize, Deserialize)]
@@ -142,15 +146,17 @@ impl Peer {
         });
     }
 
-    /// Runs the query that has this `number` here, once there is room for it.
+    /// Runs the query that has this `number` here, and gives it its `admission` once there is room for it.
     pub(crate) async fn when_there_is_room<T>(
         &self,
         number: u64,
         digest: u64,
+        admission: &Admission,
         query: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         let (net, lag) = (&self.0.net, self.lag_of_queries());
         if lag < flow::CROWDED {
+            _ = admission.set(());
             return query.await;
         }
         let ushers = self.ushers();
@@ -159,7 +165,7 @@ impl Peer {
             let ask = |&usher| net.call(usher, MayBegin { number, lag });
             FuturesUnordered::from_iter(ushers.iter().map(ask)).filter_map(|it| ready(it.ok())).next().await
         };
-        let run = async {
+        let admitted = async {
             tokio::select! {
                 biased;
                 answer = timeout(LONGEST_FOR_AN_ANSWER, first_answer) => if answer == Ok(Some(false)) {
@@ -167,6 +173,14 @@ impl Peer {
                 },
                 _ = join_all(ushers.iter().map(|&usher| net.stays_silent(usher, lag))) => {}
             }
+            _ = admission.set(());
+            Ok(())
+        };
+        let run = async {
+            if flow::is_room_likely(lag) {
+                return Ok(tokio::try_join!(biased; admitted, query)?.1);
+            }
+            admitted.await?;
             query.await
         };
         tokio::select! {

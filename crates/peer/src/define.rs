@@ -3,6 +3,7 @@
 use aggregate::Job;
 use catalog::{Command, Outcome, Refusal, View};
 use futures::future::join_all;
+use host::Priority;
 use layout::{Labels, Schema, Snapshot, SqlView, Table, TableId};
 use rollup::Definition;
 use sql::{Alteration, Statement, Store, Target};
@@ -56,12 +57,32 @@ impl Disposal {
     }
 }
 
+/// What becomes of the text of a view or a rollup.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Ending {
+    Discard,
+    Keep,
+    /// The floor is under 4, so the catalog has no trash for texts.
+    AsInVersion3,
+}
+
+impl Ending {
+    pub fn of(is_dated: bool, view: &View) -> Ending {
+        match is_dated {
+            _ if view.gate().floor < format::V4 => Ending::AsInVersion3,
+            true => Ending::Discard,
+            false => Ending::Keep,
+        }
+    }
+}
+
 impl Peer {
     /// Makes an operator's change.
     pub(crate) async fn change(&self, asked: Asked, command: Command) -> Result<(Snapshot, Outcome), Error> {
         match self.0.catalog.propose_as_of(asked.at, command, self.warrant_for(asked).await).await? {
             (_, Outcome::Refused(Refusal::Forbidden)) => Err(Error::Unauthorized),
             (_, Outcome::Refused(Refusal::Overtaken)) => Err(Error::Overtaken),
+            (_, Outcome::Refused(Refusal::TextsFull)) => Err(crate::texts::no_room()),
             decided => Ok(decided),
         }
     }
@@ -123,11 +144,15 @@ impl Peer {
         name: String,
         if_exists: bool,
         cascade: bool,
+        ending: Ending,
     ) -> Result<Snapshot, Error> {
         if view.table(&name).is_some() {
             return Err(Error::BadSql(format!("{name} is a table; use DROP TABLE")));
         }
-        let command = view.sql_view(&name).map(|known| Command::DropView { view: known.id, cascade });
+        let command = view.sql_view(&name).map(|known| match ending {
+            Ending::Discard => Command::DiscardView { view: known.id, cascade },
+            _ => Command::DropView { view: known.id, cascade },
+        });
         self.drop_relation(asked, command, name, if_exists).await
     }
 
@@ -160,10 +185,14 @@ impl Peer {
         asked: Asked,
         view: SqlView,
         or_replace: bool,
+        ending: Ending,
     ) -> Result<Snapshot, Error> {
         let name = view.name.clone();
-        let (snapshot, outcome) =
-            self.change(asked, Command::CreateView { view: Box::new(view), or_replace }).await?;
+        let command = match ending {
+            Ending::Discard if or_replace => Command::OverwriteView(Box::new(view)),
+            _ => Command::CreateView { view: Box::new(view), or_replace },
+        };
+        let (snapshot, outcome) = self.change(asked, command).await?;
         let Outcome::Refused(refusal) = outcome else { return Ok(snapshot) };
         let why = format!("cannot create {name}: {refusal}");
         Err(match refusal {
@@ -201,9 +230,19 @@ impl Peer {
         view: &View,
         name: &str,
         if_exists: bool,
+        ending: Ending,
     ) -> Result<Snapshot, Error> {
         if let Some(rollup) = view.rollups().find(|rollup| rollup.name == name) {
-            return Ok(self.change(asked, Command::DropRollup { rollup: rollup.id }).await?.0);
+            let command = match view.table_by_id(rollup.table).filter(|_| ending == Ending::Keep) {
+                Some(table) => {
+                    let (ended, table, now) = (rollup.clone(), table.clone(), self.0.host.wall_clock());
+                    let write = move || crate::show::write_rollup(&ended, &table, now);
+                    let statement = self.0.host.compute(Priority::Urgent, write).await;
+                    Command::RetireRollup { rollup: rollup.id, statement }
+                }
+                None => Command::DropRollup { rollup: rollup.id },
+            };
+            return Ok(self.change(asked, command).await?.0);
         }
         let (snapshot, _) = self.change(asked, Command::NoSuchRollup { name: name.into() }).await?;
         match if_exists {

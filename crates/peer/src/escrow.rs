@@ -1,7 +1,5 @@
 //! Keys for files that a peer must read again after a restart, and that the thief of its switch must not read.
 //!
-//! No file uses it at present. Peers of version 3 still ask for masks, and the listeners' spool will.
-//!
 //! The key is never stored. The file has an [`Escrow`]: the key under a mask for each of a few other peers, its keepers. A
 //! keeper derives that mask from its own private key, the id of whoever asks, and a salt. So a keeper stores nothing and
 //! never learns the key, no other peer can get the mask, and a revoked peer is not answered. Any one keeper is enough.
@@ -29,6 +27,12 @@ type Key = [u8; 32];
 pub struct Escrow {
     salt: Key,
     masked: Vec<(PeerId, Key)>,
+}
+
+impl Escrow {
+    pub fn keepers(&self) -> usize {
+        self.masked.len()
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -84,6 +88,13 @@ impl Peer {
                 return Some(key);
             }
         }
+    }
+
+    /// How many of its keepers give the right key now.
+    pub async fn keepers_of(&self, escrow: &Escrow, is_right: impl Fn(&Key) -> bool) -> usize {
+        let asked =
+            escrow.masked.iter().map(|&(keeper, masked)| self.apply_mask(keeper, escrow.salt, masked));
+        futures::future::join_all(asked).await.iter().flatten().filter(|(_, key)| is_right(key)).count()
     }
 
     async fn apply_mask(&self, keeper: PeerId, salt: Key, key: Key) -> Option<(PeerId, Key)> {

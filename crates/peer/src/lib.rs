@@ -5,6 +5,7 @@ mod access;
 mod alter;
 mod append;
 mod changeover;
+mod companion;
 mod config;
 mod crowding;
 mod define;
@@ -28,6 +29,7 @@ pub mod scram;
 mod show;
 mod statement;
 mod status;
+mod texts;
 mod trash;
 mod undated;
 mod upgrade;
@@ -53,6 +55,7 @@ pub use append::{Ack, Admission, Envelope, least_width};
 pub use catalog::{CellId, FailureZone, Fingerprint, Founding, Role, Ticket, UpgradeStep};
 pub use catalog::{Fenced, Generation, Note};
 pub use changeover::Changeover;
+pub use companion::companion_schema;
 pub use config::{Config, Settings};
 pub use detector::Began;
 pub use error::Error;
@@ -63,10 +66,12 @@ pub use incarnation::{Declared, RestoreError, declare_restore};
 pub use membership::Seats;
 pub use query::{LostRange, Route};
 pub use replace::id_from_client;
+pub use reported::{WRAP_CHECK, WRAP_KEY, WRAP_NOTE};
 pub use running::Brake;
 pub use running::{CostedQuery, Listing, RunningQuery};
 pub use statement::{Answer, Options, Stats};
-pub use status::{Map, Rollout, Status, Whereabouts};
+pub use status::{Behind, Map, Rollout, Status, Whereabouts};
+pub use upgrade::PROGRAM;
 
 #[derive(Clone)]
 pub struct Peer(Arc<Parts>);
@@ -87,6 +92,7 @@ struct Parts {
     claims: tokio::sync::watch::Sender<salvage::Claims>,
     looks: status::Looks,
     ticks: status::Ticks,
+    backlogs: status::Backlogs,
     statements: Semaphore,
     running: running::Running,
     usher: crowding::Usher,
@@ -103,6 +109,7 @@ struct Parts {
     saved_incarnation: incarnation::Saved,
     /// Those that are not to linger for queries, since repair needs this peer for another slot.
     unwanted_stripes: parking_lot::Mutex<BTreeSet<StripeId>>,
+    unsynced_receipts: parking_lot::Mutex<salvage::Unsynced>,
     has_displaced: tokio::sync::Notify,
     metrics: metrics::Metrics,
 }
@@ -138,11 +145,13 @@ impl Peer {
             seeds,
             founding: config.founding,
             settings: settings.catalog,
+            vote_turn: Duration::from_millis(settings.vote_turn_ms),
+            last_term_of_copy: saved_incarnation.last_term_of_copy(),
         };
         let catalog = Catalog::start(catalog, host.clone(), net.clone()).await?;
         let (alarm, doubt) = take_up_alarm(&catalog);
-        let stash_bytes = u64::from(settings.stash_mib) << 20;
-        let reader = Reader::start(host.clone(), net.clone(), catalog.clone(), store.clone(), stash_bytes);
+        let reader =
+            Reader::start(host.clone(), net.clone(), catalog.clone(), store.clone(), settings.mirroring());
         let grace = Duration::from_millis(settings.grace_ms);
         let engine = Engine::start(host.clone(), net.clone(), catalog.clone(), reader.clone(), grace);
         let peer = Self(Arc::new(Parts {
@@ -163,6 +172,7 @@ impl Peer {
             claims: Default::default(),
             looks: Default::default(),
             ticks: Default::default(),
+            backlogs: Default::default(),
             statements: Semaphore::new(statement::MAX_RUNNING),
             running: Default::default(),
             usher: Default::default(),
@@ -170,6 +180,7 @@ impl Peer {
             forgotten_slots: Default::default(),
             spare_stripes: Default::default(),
             unwanted_stripes: Default::default(),
+            unsynced_receipts: Default::default(),
             has_displaced: Default::default(),
             metrics: metrics::Metrics::default(),
         }));

@@ -87,6 +87,7 @@ impl Peer {
         }
         registry.register("peer_calls", "Requests, pings and dials to other peers", calls);
         let view = self.0.catalog.view();
+        let mirrors = self.0.reader.coverage();
         let gauges = [
             ("snapshot", "The newest snapshot known here", view.number_of(view.snapshot()) as f64),
             (
@@ -110,6 +111,11 @@ impl Peer {
                 "The stripes of its cell that the catalog has folded",
                 self.0.catalog.view().folded_stripes() as f64,
             ),
+            (
+                "rollup_stripes_passed_over",
+                "The stripes of its cell that a rollup cannot hold, counted once for each",
+                view.rollups().map(|rollup| view.passed_over(rollup)).sum::<usize>() as f64,
+            ),
             ("memory_budget_bytes", "What caches and work may use together", memory.budget as f64),
             ("memory_used_bytes", "What is in use", memory.in_use as f64),
             (
@@ -122,7 +128,11 @@ impl Peer {
                 "The part of what is in use that makes way for work",
                 memory.cached as f64,
             ),
-            ("stash_bytes", "What is kept on disk for standing in", self.0.reader.stash_bytes() as f64),
+            ("mirrors", "The mirrors that it has, with all their columns", mirrors.kept as f64),
+            ("mirrors_wanted", "The mirrors that it should have", mirrors.wanted as f64),
+            ("mirrors_pending", "Those of them that are still to come", mirrors.pending as f64),
+            ("mirror_bytes", "The size of its mirrors", mirrors.bytes as f64),
+            ("stash_bytes", "Always 0, since mirrors have replaced the stash", 0.0),
             ("peer_connections", "Open connections to other peers", traffic.connections as f64),
             ("peer_lag_seconds", "How long peers wait for a core", self.0.net.usual().lag.as_secs_f64()),
             (
@@ -147,6 +157,12 @@ impl Status {
         let is_held = self.expiry_held.is_some() || !self.retentions_held.is_empty();
         let awaiting = trash.iter().filter(|it| it.awaits_purge);
         let gauges = [
+            (
+                "outliving_companions",
+                "Companions that keep rows longer than their tables of flows",
+                self.outliving_companions.len(),
+            ),
+            ("listeners_behind", "Listeners with records that wait", self.listeners.behind.len()),
             ("peers", "Peers that belong to the cluster", peers.total),
             ("peers_down", "Peers that do not answer", peers.down.len()),
             ("peers_full", "Peers whose disks are full or failing", peers.full.len()),
@@ -190,6 +206,14 @@ impl Status {
         let mut registry = Registry::with_prefix("shardcount_cluster");
         for (name, help, value) in gauges {
             registry.register(name, help, ConstGauge::new(value as f64));
+        }
+        if let Some(texts) = self.texts {
+            let share = ConstGauge::new(texts.bytes as f64 / texts.most_bytes as f64);
+            registry.register(
+                "trash_texts_share",
+                "How much of their room the texts in the trash take",
+                share,
+            );
         }
         let VersionStatus { active, floor, ref binaries } = self.versions;
         let binaries = binaries.iter().map(|it| (it.release.clone(), it.version, it.count));

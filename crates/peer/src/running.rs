@@ -19,6 +19,7 @@ use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::everywhere::{CostedQuery, Listing};
+use crate::crowding::Admission;
 use crate::{Error, Fingerprint, Peer, Permit, Role};
 
 const SHOWN_CHARS: usize = 4096;
@@ -111,6 +112,7 @@ impl Peer {
         permit: Permit,
         text: Arc<str>,
         brake: &Brake,
+        admission: &Admission,
         work: impl Future<Output = Result<T, Error>>,
     ) -> Result<T, Error> {
         let ((_alive, killed), number) = (oneshot::channel(), self.0.host.random());
@@ -123,8 +125,13 @@ impl Peer {
         );
         let _listed = Listed(&self.0.running, number);
         let work = std::pin::pin!(work);
-        let work =
-            async { if is_query { self.when_there_is_room(number, digest, work).await } else { work.await } };
+        let work = async {
+            if is_query {
+                return self.when_there_is_room(number, digest, admission, work).await;
+            }
+            _ = admission.set(());
+            work.await
+        };
         tokio::select! {
             biased;
             outcome = work => outcome,

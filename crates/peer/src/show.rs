@@ -52,7 +52,7 @@ pub(crate) fn defined_by(statement: &str, table: &Arc<Table>, now: SystemTime) -
 }
 
 /// The catalog keeps no text, so this is written from the definition, and planned to see that it means the same.
-fn write_rollup(rollup: &Rollup, table: &Arc<Table>, now: SystemTime) -> String {
+pub(crate) fn write_rollup(rollup: &Rollup, table: &Arc<Table>, now: SystemTime) -> String {
     let comment = |text: String| format!("-- {}", text.replace(['\n', '\r'], " "));
     let Some(definition) = Definition::from_bytes(&rollup.definition) else {
         return comment(format!("The rollup {} was made by a later version.", rollup.name));

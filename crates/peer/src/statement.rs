@@ -24,6 +24,7 @@ use sql::{Description, Output, Planner, Query, Session, SqlError, Statement, Tab
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
+use crate::crowding::Admission;
 use crate::define::Disposal;
 use crate::{Began, Brake, Error, Peer, Permit, Role, names};
 
@@ -158,11 +159,11 @@ impl Peer {
     /// Dropping the future stops the query on every peer.
     pub async fn sql(&self, permit: Permit, text: &str, mut options: Options) -> Result<Answer, Error> {
         options.routing.token = permit.tag();
-        let (start, text) = (Instant::now(), Arc::<str>::from(text));
-        let answering = timeout(options.timeout, self.answer(permit, text.clone(), &options, start));
-        let answer = self
-            .killable(permit, text, &options.brake, answering.map(|done| done.unwrap_or(Err(Error::Timeout))))
-            .await;
+        let (start, text, admission) = (Instant::now(), Arc::<str>::from(text), &Admission::new());
+        let answering =
+            timeout(options.timeout, self.answer(permit, text.clone(), &options, start, admission))
+                .map(|done| done.unwrap_or(Err(Error::Timeout)));
+        let answer = self.killable(permit, text, &options.brake, admission, answering).await;
         self.0.metrics.statements.record(&answer, start.elapsed());
         let answer = answer.map_err(|error| error.with_numbers(&self.0.catalog.view()))?;
         Ok(Answer { stats: Stats { elapsed: start.elapsed(), ..answer.stats }, ..answer })
@@ -200,11 +201,12 @@ impl Peer {
         text: Arc<str>,
         options: &Options,
         start: Instant,
+        admission: &Admission,
     ) -> Result<Answer, Error> {
         let began = options.began.clone().unwrap_or_else(Began::now);
         let mut now = began.known_time();
         loop {
-            match self.attempt(permit, text.clone(), options, start, now).await {
+            match self.attempt(permit, text.clone(), options, start, admission, now).await {
                 Err(Error::Expired(_) | Error::LostSnapshot(_) | Error::ListForgotten { .. })
                     if options.snapshot.is_none() => {}
                 Err(error) => return Err(error),
@@ -221,6 +223,7 @@ impl Peer {
         text: Arc<str>,
         options: &Options,
         start: Instant,
+        admission: &Admission,
         now: Option<SystemTime>,
     ) -> Result<Option<Answer>, Error> {
         let Options { snapshot: at, routing, ref session, .. } = *options;
@@ -230,7 +233,13 @@ impl Peer {
         let (planned, as_of) = script::split_as_of(&text);
         let planned = if as_of.is_some() { planned.into() } else { text.clone() };
         let plan = move |tables: &dyn Tables| Planner::shared().plan_in(&session, &planned, tables, now);
-        let mut planning = pin!(maybe_done(names::read_ahead(host, self.0.catalog.view(), plan.clone())));
+        // Neither way runs the statement before it has its plan, so that is where it waits for room.
+        let ahead = names::read_ahead(host, self.0.catalog.view(), plan.clone());
+        let mut planning = pin!(maybe_done(async {
+            let planned = ahead.await;
+            admission.wait().await;
+            planned
+        }));
         let (tell, preview) = oneshot::channel();
         let mut confirming = pin!(maybe_done(self.read_confirmed(permit, plan.clone(), options, tell)));
         let early = self.answer_early(permit, options, preview, planning.as_mut(), confirming.as_mut());
@@ -277,6 +286,7 @@ impl Peer {
             Box::pin(self.make_harmless(&mut statement, asked, &view, latest)).await?;
         }
         let found_in_place = crate::define::is_in_place(&statement, &view);
+        let ending = crate::define::Ending::of(date.is_some(), &view);
         let answer = match statement {
             Statement::Query(query) => {
                 let reads_only_catalog = told.listed_tables && !query.reads_tables();
@@ -294,6 +304,10 @@ impl Peer {
             }
             Statement::ShowCreate(name) => {
                 let output = self.show_create(name, view, options.session.clone()).await?;
+                Ok(Answer { reads_only_catalog: true, ..Answer::rows(snapshot, output, Report::default()) })
+            }
+            Statement::ShowTexts { name, offset } => {
+                let output = Box::pin(self.show_texts(&view, name, offset, &options.session)).await?;
                 Ok(Answer { reads_only_catalog: true, ..Answer::rows(snapshot, output, Report::default()) })
             }
             _ if permit.require(Role::Admin).is_err() => Err(Error::Forbidden),
@@ -318,10 +332,10 @@ impl Peer {
                 Ok(Answer::done(self.tend_trash(asked, &view, order).await?, tag))
             }
             Statement::CreateView { view, or_replace } => {
-                Ok(Answer::done(self.create_view(asked, view, or_replace).await?, "CREATE VIEW"))
+                Ok(Answer::done(self.create_view(asked, view, or_replace, ending).await?, "CREATE VIEW"))
             }
             Statement::DropView { name, if_exists, cascade } => {
-                Ok(Answer::done(self.drop_view(asked, &view, name, if_exists, cascade).await?, "DROP VIEW"))
+                Ok(Answer::done(self.drop_view(asked, &view, name, if_exists, cascade, ending).await?, "DROP VIEW"))
             }
             Statement::AlterTable { name, if_exists, change } => Ok(Answer::done(
                 self.alter_table(asked, &view, name, if_exists, change).await?,
@@ -332,7 +346,7 @@ impl Peer {
                 "CREATE ROLLUP",
             )),
             Statement::DropRollup { name, if_exists } => {
-                Ok(Answer::done(self.drop_rollup(asked, &view, &name, if_exists).await?, "DROP ROLLUP"))
+                Ok(Answer::done(self.drop_rollup(asked, &view, &name, if_exists, ending).await?, "DROP ROLLUP"))
             }
         };
         answer.map(|answer| Some(Answer { found_in_place, ..answer }))

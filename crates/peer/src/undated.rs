@@ -4,6 +4,7 @@
 //! if all that it takes away can be brought back at any later time, and is refused otherwise:
 //!
 //! - A dropped table stays in the trash until it is purged. So does a draft with rows that the next one ends.
+//! - The text of a view or a rollup that is dropped or replaced stays there too.
 //! - A purge needs a date, and so does a retention that would take the place of a longer one.
 //! - A table's first retention may have been meant for an earlier table of its name. It is then [`catalog::unconfirmed`].
 //!

@@ -47,7 +47,8 @@ use tokio::sync::Semaphore;
 use crate::error::Failure;
 pub use crate::error::{Halt, LostRange, QueryError};
 use crate::protocol::{
-    Arrange, Batch, Census, Classify, Filter, Fold, Forward, Number, Piece, Prepare, Round, Spent, Sum, Trim,
+    Arrange, Batch, Census, Classify, Doubts, Filter, Fold, Forward, HandIn, Number, NumberedBatch, Piece,
+    Prepare, Round, Spent, Sum, Trim,
 };
 pub use crate::relay::is_linear;
 pub use crate::report::{Decoding, Report, Route};
@@ -96,7 +97,8 @@ pub struct Options {
     pub wave: Option<NonZeroU16>,
     // Off by default, when a step may fetch 2.6 million lines and 128 MiB. Set it to test on few rows that a larger one
     // is asked in chunks. It gains nothing. See journal/what-a-slow-query-waits-for.md.
-    /// Divides the limits on what one step fetches.
+    /// Divides the limits on what one step fetches, and on what a relay takes in without the help of its leads.
+    /// It also has smaller scans shared with their mirrors.
     pub fetch_divisor: Option<NonZeroU16>,
 }
 
@@ -119,8 +121,10 @@ struct Node {
     grace: Duration,
     inboxes: member::Inboxes,
     found: member::Found,
-    followed: relay::Followed,
-    links: relay::Links,
+    duties: relay::Duties,
+    standings: parking_lot::Mutex<flow::Standings<PeerId>>,
+    batches: Arc<member::Batches>,
+    scanning: member::Scanning,
     pages: Semaphore,
     errands: Semaphore,
     crowd: memory::Crowd,
@@ -148,8 +152,10 @@ impl Engine {
             maps: host.memory().enrol(maps::Maps::default()),
             inboxes: member::Inboxes::default(),
             found: member::Found::default(),
-            followed: relay::Followed::default(),
-            links: relay::Links::default(),
+            duties: relay::Duties::default(),
+            standings: <_>::default(),
+            batches: Arc::default(),
+            scanning: <_>::default(),
             pages: Semaphore::new(memory::PAGES_AT_ONCE),
             errands: Semaphore::new(root::ERRANDS_AT_ONCE),
             crowd: memory::Crowd::default(),
@@ -196,8 +202,12 @@ impl Engine {
             )*};
         }
         serve_steps!(Trim, Filter, Number, Prepare, Fold, member::Peek, member::Grade);
-        serve_with_maps!(Round, Batch, member::Screen, Arrange, Classify, Forward);
-        serve!(Census, Sum, Spent, Piece, relay::Doubts, maps::Chunk);
+        serve_steps!(member::Weigh, member::Bound, member::Skim);
+        serve_with_maps!(Round, Batch, NumberedBatch, member::Screen, Arrange, Classify, Forward);
+        serve!(Census, Sum, Spent, Piece, HandIn, Doubts, maps::Chunk);
+        serve_with_maps!(member::head::Branch);
+        serve!(member::head::Canvass);
+        serve!(member::FetchParked, member::MergeParked);
         serve!(rollups::Read, rollups::Put, rollups::Merge);
         tokio::spawn(host::vital(rollups::tend(node.clone())));
         tokio::spawn(host::vital(root::keep_connected(node.clone())));
@@ -212,7 +222,6 @@ impl Engine {
     /// Forgets the rollups and the look-up tables that were read.
     pub fn shed_cache(&self) {
         self.0.rollups.shed_cache();
-        self.0.reader.shed_cache();
         self.0.lookups.shrink_to(0);
         self.0.maps.rest();
     }

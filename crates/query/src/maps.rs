@@ -269,14 +269,16 @@ macro_rules! evaluates {
 }
 
 evaluates! {
-    Round, Batch, Arrange: |it| it.job.expressions();
+    Round, Batch, Arrange, crate::member::head::Branch: |it| it.job.expressions();
+    crate::protocol::NumberedBatch: |it| it.batch.job.expressions();
     Filter: |it| it.test.filters.iter();
     Number: |it| it.keys.iter().chain(of_measures(&it.measures));
     Prepare: |it| it.expressions.iter();
     Fold: |it| of_measures(&it.measures);
-    Classify, crate::member::Peek: |it| it.keys.iter();
+    Classify, crate::member::Peek, crate::member::Bound: |it| it.keys.iter();
     Forward: |it| it.keys.iter().chain(it.step.expressions());
-    crate::member::Grade: |it| std::iter::once(&it.argument);
+    crate::member::Skim: |it| it.keys.iter().chain(of_measures(&it.measures));
+    crate::member::Grade, crate::member::Weigh: |it| std::iter::once(&it.argument);
     crate::member::Screen: |it| it.number.expressions();
     Trim: |_| std::iter::empty();
 }

@@ -143,10 +143,14 @@ pub(crate) fn to_receive(
 }
 
 /// For a step whose columns are not here. A long task is meant for their holder, and is otherwise asked in chunks.
-pub(crate) fn to_fetch(rows: &[Selection], divisor: usize) -> Result<(), Failure> {
+pub(crate) fn to_fetch(
+    rows: &[Selection],
+    is_here: impl Fn(usize) -> bool,
+    divisor: usize,
+) -> Result<(), Failure> {
     // Of a few rows, only those travel.
-    let lines =
-        rows.iter().map(|rows| if rows.count() * 16 < rows.len() { rows.count() } else { rows.len() });
+    let absent = (0..rows.len()).filter(|&stripe| !is_here(stripe)).map(|stripe| &rows[stripe]);
+    let lines = absent.map(|rows| if rows.count() * 16 < rows.len() { rows.count() } else { rows.len() });
     let stripes = rows.len();
     if lines.sum::<usize>() > MOST_FETCHED_LINES / divisor && stripes > 1 {
         Err(Failure::Lengthy { stripes })

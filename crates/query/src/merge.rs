@@ -11,6 +11,7 @@ use layout::StripeId;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Failure, LostRange};
+use crate::member::Ticket;
 use crate::protocol::Avoided;
 use crate::{Node, Report, memory};
 
@@ -33,6 +34,9 @@ pub(crate) struct Gathered {
     #[serde(skip)]
     pub lost_stripes: Vec<StripeId>,
     pub avoided: Avoided,
+    /// At a relay, for a reply that is still at its lead.
+    #[serde(skip)]
+    pub ticket: Option<Ticket>,
 }
 
 impl Gathered {
@@ -60,6 +64,7 @@ impl Gathered {
     }
 
     pub async fn add(&mut self, other: Gathered, node: &Node) -> Result<(), Failure> {
+        assert!(other.ticket.is_none(), "a parked reply must be fetched");
         self.report.add(other.report);
         self.lost.extend(other.lost);
         self.lost_stripes.extend(other.lost_stripes);

@@ -16,6 +16,7 @@ use tokio::sync::OwnedMutexGuard;
 use tokio::time::Instant;
 
 use crate::error::Failure;
+use crate::member::Parked;
 use crate::protocol::{Done, Effort, Origin, Portion};
 use crate::quorum::digest_of;
 use crate::shelves::Shelves;
@@ -173,6 +174,7 @@ enum Held {
     Result(Arc<Kept>),
     /// By the holder of a screened task's keys.
     Pools(Pooled),
+    Parked(Arc<Parked>),
 }
 
 impl Entry {
@@ -180,6 +182,7 @@ impl Entry {
         match &self.held {
             Held::Result(kept) => kept.bytes,
             Held::Pools(pooled) => pooled.bytes(),
+            Held::Parked(parked) => parked.bytes(),
         }
     }
 }
@@ -251,6 +254,14 @@ impl Partials {
 
     pub fn keep_pools(self: &Arc<Self>, task: Digest, pooled: Pooled) {
         self.put(task, Held::Pools(pooled), POOLS_STAY);
+    }
+
+    pub fn parked(&self, name: Digest) -> Option<Arc<Parked>> {
+        if let Held::Parked(parked) = self.held(name)? { Some(parked) } else { None }
+    }
+
+    pub fn park(self: &Arc<Self>, name: Digest, parked: Arc<Parked>, stay: Duration) {
+        self.put(name, Held::Parked(parked), stay);
     }
 
     fn held(&self, name: Digest) -> Option<Held> {

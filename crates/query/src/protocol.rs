@@ -2,8 +2,9 @@
 //!
 //! Each names committed objects and changes nothing, so it may be sent twice.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use aggregate::{Ask, Job, Keys, Measure, States};
 use catalog::CellId;
@@ -35,6 +36,8 @@ requests! {
     Census => Vec<GroupId>, "query.census";
     Sum => Stamped<Vec<HourSums>>, "query.sum";
     Batch => Finished, "query.batch";
+    NumberedBatch => Outcome, "query.numbered_batch";
+    HandIn => HandedIn, "query.hand_in";
     Spent => Ledger, "query.spent";
     Trim => Done<Vec<Selection>>, "query.trim";
     Filter => Done<Vec<Selection>>, "query.filter";
@@ -175,6 +178,59 @@ pub(crate) struct Batch {
     pub tasks: Vec<Task>,
     /// About how many replies the relay must take in at once.
     pub leads: usize,
+}
+
+/// A batch that its lead can be asked about. It is sent from version 4 on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct NumberedBatch {
+    /// Random.
+    pub number: u64,
+    /// It is not worth a rebuild yet.
+    pub may_decline: bool,
+    /// It is a hedge, which lets other queries go first.
+    pub is_repeated: bool,
+    /// A large reply may wait at the lead: see [`crate::member::Ticket`].
+    pub may_park: bool,
+    pub batch: Batch,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Outcome {
+    /// With the [shortage](schedule::Outlook::shortage) at the lead meanwhile.
+    Finished(Box<Finished>, Duration),
+    /// The lead has no copy of so many hundredths of the stripes.
+    Declined { lacking: u8 },
+    /// Like `Finished`, but the replies and their report wait at the lead.
+    Parked(Box<Finished>, Duration),
+}
+
+/// Asks the lead of a [`NumberedBatch`] for the tasks that it has finished. The batch's own reply lists those as undone.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HandIn {
+    pub number: u64,
+    /// The lead is also to give up the large tasks that it has not begun. Those are undone too.
+    pub gives_up: bool,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct HandedIn {
+    pub gathered: Gathered,
+    /// By their places in the batch.
+    pub done: BTreeSet<usize>,
+    pub given_up: BTreeSet<usize>,
+}
+
+/// Peers of version 3 tell others of their stragglers. Nothing is done about it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Doubts(Vec<PeerId>);
+
+impl Request for Doubts {
+    type Reply = ();
+    const NAME: &'static str = "query.doubts";
+}
+
+impl Doubts {
+    pub async fn run(self, _: &crate::Node, _relay: PeerId) {}
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use host::Host;
 use layout::Digest;
 use parking_lot::Mutex;
+use store::Store;
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep};
 
@@ -112,31 +113,32 @@ impl Shelves {
         let blocks = match bytes.and_then(|bytes| self.memory.clone().try_acquire_many_owned(bytes).ok()) {
             Some(room) => Blocks::InMemory { bytes: blocks.into_boxed_slice().into(), _room: room },
             None => {
-                let spill = self.with_shelf(&node.host, origin, |shelf| shelf.spill.clone());
+                let spill = self.with_shelf(node, origin, |shelf| shelf.spill.clone());
                 let spill = spill.get_or_try_init(|| Spill::new(&node.host, self.spills.clone())).await?;
-                Blocks::OnDisk(spill.write(&node.host, blocks).await?)
+                Blocks::OnDisk(spill.write(node.reader.store(), blocks).await?)
             }
         };
         let task = Arc::new(Shelved { deal, blocks, effort });
-        self.with_shelf(&node.host, origin, |shelf| shelf.tasks.insert(name, task.clone()));
+        self.with_shelf(node, origin, |shelf| shelf.tasks.insert(name, task.clone()));
         Ok(task)
     }
 
-    fn with_shelf<T>(&self, host: &Host, origin: &Origin, work: impl FnOnce(&mut Shelf) -> T) -> T {
+    fn with_shelf<T>(&self, node: &Node, origin: &Origin, work: impl FnOnce(&mut Shelf) -> T) -> T {
         let (query, now, mut queries) = (origin.claim.query, Instant::now(), self.queries.lock());
         let shelf = queries.entry(query).or_insert_with(|| {
-            tokio::spawn(clear_in_time(self.clone(), host.clone(), query));
+            tokio::spawn(clear_in_time(self.clone(), node.host.clone(), node.reader.store().clone(), query));
             Shelf { began: now, until: now, tasks: BTreeMap::new(), spill: Arc::default() }
         });
         work(shelf.renew(origin))
     }
 }
 
-async fn clear_in_time(Shelves { queries, spills, .. }: Shelves, host: Host, query: u64) {
+async fn clear_in_time(Shelves { queries, spills, .. }: Shelves, host: Host, store: Store, query: u64) {
     loop {
         sleep(LOOK).await;
-        let is_crowded = queries.lock()[&query].spill.initialized() && spills.are_crowded(&host).await;
-        let is_in_the_way = is_crowded && spills.are_in_the_way(&host).await;
+        let is_crowded =
+            queries.lock()[&query].spill.initialized() && spills.are_crowded(&host, &store).await;
+        let is_in_the_way = is_crowded && spills.are_in_the_way(&host, &store).await;
         let cut = if is_crowded { LEAST_STAY - IDLE } else { Duration::ZERO };
         let mut queries = queries.lock();
         if is_in_the_way || queries[&query].until <= Instant::now() + cut {

@@ -11,15 +11,14 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use host::{File, Host};
-use ring::aead::{AES_256_GCM, Aad, LessSafeKey, MAX_TAG_LEN, Nonce, UnboundKey};
+use store::{Cipher, Store};
 
 use crate::error::{Failure, unable};
 
 const DIR: &str = "spill";
-/// So much is sealed together, and so is read together.
-const CHUNK: usize = 4096;
-const SEALED_CHUNK: usize = CHUNK + MAX_TAG_LEN;
-const WRITTEN_AT_ONCE: usize = 64 * CHUNK;
+/// Each file has a cipher of its own, so all have the same number.
+const NUMBER: u64 = 0;
+const WRITTEN_AT_ONCE: usize = 64 * Cipher::CHUNK;
 /// So much is read from the kernel's cache and decrypted in less time than it takes to wake another thread.
 const INLINE_BYTES: usize = 64 << 10;
 
@@ -27,7 +26,7 @@ pub(crate) struct Spill {
     host: Host,
     /// Only dropping takes it.
     file: Option<Arc<dyn File>>,
-    cipher: LessSafeKey,
+    cipher: Cipher,
     len: AtomicU64,
     all: Spills,
 }
@@ -38,18 +37,18 @@ pub(crate) struct Spills(Arc<AtomicU64>);
 
 impl Spills {
     /// Whether the files have taken over half of what they may.
-    pub async fn are_crowded(&self, host: &Host) -> bool {
-        self.leave_less_than(host, |len| 3 * len).await
+    pub async fn are_crowded(&self, host: &Host, store: &Store) -> bool {
+        self.leave_less_than(host, store, |len| 3 * len).await
     }
 
     /// Whether other writes have taken most of the room that the files had left.
-    pub async fn are_in_the_way(&self, host: &Host) -> bool {
-        self.leave_less_than(host, |len| len / 2).await
+    pub async fn are_in_the_way(&self, host: &Host, store: &Store) -> bool {
+        self.leave_less_than(host, store, |len| len / 2).await
     }
 
-    async fn leave_less_than(&self, host: &Host, least: fn(u64) -> u64) -> bool {
-        let (disk, len) = (host.disk().clone(), self.0.load(Relaxed));
-        len > 0 && host.blocking(move || store::spare_bytes(&*disk)).await < least(len)
+    async fn leave_less_than(&self, host: &Host, store: &Store, least: fn(u64) -> u64) -> bool {
+        let (store, len) = (store.clone(), self.0.load(Relaxed));
+        len > 0 && host.blocking(move || store.room()).await < least(len)
     }
 }
 
@@ -59,16 +58,6 @@ pub(crate) struct Spilled {
     spill: Arc<Spill>,
     start: u64,
     len: usize,
-}
-
-/// No place in a file is written twice.
-fn nonce(offset: u64) -> Nonce {
-    let bytes = u128::from(offset).to_le_bytes();
-    Nonce::assume_unique_for_key(*bytes.first_chunk().expect("a nonce is shorter"))
-}
-
-fn sealed_len(len: usize) -> usize {
-    len + len.div_ceil(CHUNK) * MAX_TAG_LEN
 }
 
 impl Spill {
@@ -81,19 +70,18 @@ impl Spill {
             io::Result::Ok(file)
         };
         let file = Some(host.blocking(create).await.map_err(unable)?);
-        let key = UnboundKey::new(&AES_256_GCM, &host.random_key()).expect("it has 256 bits");
-        Ok(Arc::new(Self { host: host.clone(), file, cipher: LessSafeKey::new(key), len: 0.into(), all }))
+        Ok(Arc::new(Self { host: host.clone(), file, cipher: Cipher::new(host), len: 0.into(), all }))
     }
 
     fn file(&self) -> &dyn File {
         self.file.as_deref().expect("it has not been dropped")
     }
 
-    /// All the files together take at most half of the room that appends would have without them.
-    pub async fn write(self: &Arc<Self>, host: &Host, bytes: Vec<u8>) -> Result<Spilled, Failure> {
-        let (spill, disk, len) = (self.clone(), host.disk().clone(), sealed_len(bytes.len()) as u64);
+    /// All the files together take at most half of the room that appends would have without them. Mirrors give way.
+    pub async fn write(self: &Arc<Self>, store: &Store, bytes: Vec<u8>) -> Result<Spilled, Failure> {
+        let (spill, store, len) = (self.clone(), store.clone(), Cipher::sealed_len(bytes.len()) as u64);
         let write = move || {
-            let spare = store::spare_bytes(&*disk);
+            let spare = store.room();
             let grow = |all| (all + 2 * len <= spare).then_some(all + len);
             if let Err(all) = spill.all.0.fetch_update(Relaxed, Relaxed, grow) {
                 let fits_alone = 2 * (spill.len.load(Relaxed) + len) <= all + spare;
@@ -103,23 +91,17 @@ impl Spill {
                     Failure::NoDisk { free: all + spare }
                 });
             }
+            store.make_way(len as usize);
             let start = spill.len.fetch_add(len, Relaxed);
             spill.seal(&bytes, start).map_err(unable)?;
             Ok(Spilled { spill, start, len: bytes.len() })
         };
-        host.blocking(write).await
+        self.host.blocking(write).await
     }
 
     fn seal(&self, bytes: &[u8], mut offset: u64) -> io::Result<()> {
-        let mut sealed = Vec::with_capacity(sealed_len(WRITTEN_AT_ONCE));
         for part in bytes.chunks(WRITTEN_AT_ONCE) {
-            sealed.clear();
-            for chunk in part.chunks(CHUNK) {
-                let (start, nonce) = (sealed.len(), nonce(offset + sealed.len() as u64));
-                sealed.extend_from_slice(chunk);
-                let tag = self.cipher.seal_in_place_separate_tag(nonce, Aad::empty(), &mut sealed[start..]);
-                sealed.extend_from_slice(tag.map_err(|_| io::ErrorKind::InvalidInput)?.as_ref());
-            }
+            let sealed = self.cipher.seal(NUMBER, offset, part);
             self.file().write_at(&sealed, offset)?;
             offset += sealed.len() as u64;
         }
@@ -143,33 +125,22 @@ impl Spilled {
         if wanted.is_empty() {
             return Ok(Bytes::new());
         }
-        let skipped = wanted.start / CHUNK * CHUNK;
-        let offset = self.start + sealed_len(skipped) as u64;
-        let mut sealed = vec![0; sealed_len(wanted.end.next_multiple_of(CHUNK).min(self.len) - skipped)];
+        let skipped = wanted.start / Cipher::CHUNK * Cipher::CHUNK;
+        let offset = self.start + Cipher::sealed_len(skipped) as u64;
+        let mut sealed =
+            vec![0; Cipher::sealed_len(wanted.end.next_multiple_of(Cipher::CHUNK).min(self.len) - skipped)];
         let spill = self.spill.clone();
         let plain = if sealed.len() <= INLINE_BYTES && spill.file().read_cached(&mut sealed, offset) {
-            open(&spill.cipher, sealed, offset)
+            spill.cipher.open(NUMBER, offset, sealed, 0)
         } else {
             let read = move || {
                 spill.file().read_at(&mut sealed, offset)?;
-                open(&spill.cipher, sealed, offset)
+                spill.cipher.open(NUMBER, offset, sealed, 0)
             };
             host.blocking(read).await
         };
-        Ok(plain.map_err(unable)?.slice(wanted.start - skipped..wanted.end - skipped))
+        Ok(Bytes::from(plain.map_err(unable)?).slice(wanted.start - skipped..wanted.end - skipped))
     }
-}
-
-/// Decrypts the chunks that were read from `offset`, and closes the gaps that their tags leave.
-fn open(cipher: &LessSafeKey, mut bytes: Vec<u8>, offset: u64) -> io::Result<Bytes> {
-    let (mut opened, len) = (0, bytes.len());
-    for start in (0..len).step_by(SEALED_CHUNK) {
-        let (room, nonce) = (&mut bytes[opened..len.min(start + SEALED_CHUNK)], nonce(offset + start as u64));
-        let plain = cipher.open_within(nonce, Aad::empty(), room, start - opened..);
-        opened += plain.map_err(|_| io::ErrorKind::InvalidData)?.len();
-    }
-    bytes.truncate(opened);
-    Ok(bytes.into())
 }
 
 #[cfg(test)]
@@ -181,9 +152,10 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let host = Host::real(dir.path());
         let plain: Vec<u8> = (0..150_001u32).flat_map(u32::to_le_bytes).collect();
+        let store = Store::open(host.clone()).await.unwrap();
         let spill = Spill::new(&host, Spills::default()).await.unwrap();
-        let first = spill.write(&host, plain.clone()).await.unwrap();
-        let second = spill.write(&host, plain.clone()).await.unwrap();
+        let first = spill.write(&store, plain.clone()).await.unwrap();
+        let second = spill.write(&store, plain.clone()).await.unwrap();
         for wanted in [0..0, 0..1, 4095..4097, 4096..8192, 5..500_000, 600_000..600_004, 0..600_004] {
             assert_eq!(second.read(&host, wanted.clone()).await.unwrap(), plain[wanted]);
         }

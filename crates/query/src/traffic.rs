@@ -8,7 +8,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use net::{Health, Ledger, PeerId};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,8 @@ use crate::protocol::Spent;
 
 /// A round waits for a slow member's ledger for one part in so many of its own time.
 const PATIENCE_PARTS: u32 = 8;
+/// It does not wait for the last of each so many. In a large cell some are always late, and others have their calls too.
+const FOR_A_LATE_ONE: usize = layout::WIDTH + 1;
 
 /// What each peer's calls are known to have moved.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -74,7 +77,9 @@ impl Node {
             };
             Some((peer, self.net.within(patience, self.net.call(peer, Spent)).await?.ok()?.ok()?))
         };
-        Traffic::of(join_all(peers.iter().copied().map(ask)).await.into_iter().flatten())
+        let asked: FuturesUnordered<_> = peers.iter().copied().map(ask).collect();
+        let ledgers: Vec<_> = asked.take(peers.len() - peers.len() / FOR_A_LATE_ONE).collect().await;
+        Traffic::of(ledgers.into_iter().flatten())
     }
 }
 

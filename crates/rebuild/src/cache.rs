@@ -46,9 +46,7 @@ impl Rebuilt {
     }
 
     fn cost(&self) -> usize {
-        self.symbols.byte_len()
-            + self.rows.as_ref().map_or(0, |rows| size_of_val(rows.words()))
-            + ENTRY_OVERHEAD
+        self.symbols.byte_len() + self.rows.as_ref().map_or(0, Selection::byte_len) + ENTRY_OVERHEAD
     }
 }
 

@@ -4,7 +4,7 @@
 //! can still cover for each other.
 
 use code::{DATA, Decoder, Recipe};
-use layout::{Family, Part, Position, Slice, Slot, Symbols, Type};
+use layout::{Family, Part, Position, Slot, Symbols, Type};
 use pack::Packed;
 
 use crate::describe::Shape;
@@ -105,9 +105,6 @@ impl Reader {
         let is_small = order.symbols() * size_of::<u32>() + order.bytes_of_long_strings() < ASK_ALL_BYTES;
         let errand = &Errand { asks_all: is_small && errand.purpose == Purpose::Query, ..errand.clone() };
         let slots = order.sources(order.context.scan.slot_of(self.net.me()));
-        let may_stash = errand.purpose == Purpose::Query && !errand.is_relief && self.stash.is_on();
-        let lasts = |(stripe, want)| may_stash && order.context.lasts(stripe, want);
-        let lasts: Vec<_> = order.wants.iter().enumerate().map(lasts).collect();
         let Order { context: Context { scan, table, .. }, family, target, shapes, wants } = order;
         let request = Lanes { scan, wants: Encoded::new(wants), purpose: errand.purpose };
         let (scan, asked) = (&request.scan, digest_of(&request));
@@ -133,35 +130,22 @@ impl Reader {
             return Err(if met_full_member { ReadError::NoRoom } else { too_few });
         }
 
-        let (wants, names) = (request.wants.clone(), scan.stripes.clone());
+        let wants = request.wants.clone();
         let decode = move || {
-            let (mut rebuilt, mut lack_bytes, mut lasting) = (Vec::new(), Vec::new(), Vec::new());
+            let (mut rebuilt, mut lack_bytes) = (Vec::new(), Vec::new());
             let workspace = &mut Workspace::default();
             for (stripe, inputs) in inputs.iter().enumerate() {
-                let (name, shape, want) = (names[stripe], &shapes[stripe], &wants[stripe]);
+                let (shape, want) = (&shapes[stripe], &wants[stripe]);
                 let decoded = decode_stripe(inputs, target, shape, want, workspace)?;
                 lack_bytes.push(lacks_bytes(&decoded, shape, want)?);
-                if lasts[stripe] {
-                    for position in Slice::all().map(Slice::position) {
-                        let symbols = match inputs.iter().find(|input| input.0 == position) {
-                            _ if position == target => decoded.clone(),
-                            Some((_, symbols)) => symbols.clone(),
-                            // Parity came in its place. Its holder is late, and so the likeliest to be out next.
-                            None => decode_stripe(&inputs[..DATA], position, shape, want, workspace)?,
-                        };
-                        lasting.extend(want.columns.iter().map(|&id| (name, position, id)).zip(symbols));
-                    }
-                }
                 rebuilt.push(decoded);
             }
-            Ok::<_, ReadError>(((rebuilt, lack_bytes), lasting))
+            Ok((rebuilt, lack_bytes))
         };
-        let (rebuilt, lasting) = match errand.place_among_scans().filter(|_| !is_small) {
+        match errand.place_among_scans().filter(|_| !is_small) {
             Some(priority) => self.host.compute(priority, decode).await,
             None => self.work(errand.purpose, is_small, decode).await,
-        }?;
-        self.stash.offer(lasting);
-        Ok(rebuilt)
+        }
     }
 }
 

@@ -17,8 +17,11 @@ mod hidden_labels;
 mod hop;
 mod lanes;
 mod mend;
+mod mirrors;
+mod parts;
 mod relief;
 mod repair;
+mod retired;
 mod ring;
 mod room;
 mod scan;
@@ -27,8 +30,6 @@ mod sift;
 mod sight;
 mod slice;
 mod stand_in;
-mod stash;
-mod summaries;
 mod turns;
 
 use std::collections::BTreeSet;
@@ -43,6 +44,7 @@ use serde::{Deserialize, Serialize};
 use store::{Fragment, FragmentError, Store};
 
 pub use encoded::Encoded;
+pub use mirrors::{Coverage, Mirroring};
 pub use scan::Scan;
 pub use show::{is_kept, stand_in_of};
 pub use sight::sees;
@@ -107,9 +109,7 @@ pub struct Local {
     pub slot: Slot,
     /// One for each stripe.
     pub fragments: Vec<Fragment>,
-    /// Whether any of them is. See [`Context::is_heavy`].
-    is_heavy: bool,
-    summaries: Arc<summaries::Summaries>,
+    mirrors: Arc<mirrors::Mirrors>,
     snapshot: Snapshot,
     view: Arc<View>,
 }
@@ -135,8 +135,7 @@ pub struct Reader {
     catalog: Catalog,
     store: Store,
     cache: Arc<cache::Cache>,
-    stash: Arc<stash::Stash>,
-    summaries: Arc<summaries::Summaries>,
+    mirrors: Arc<mirrors::Mirrors>,
     masks: Arc<ring::Masks>,
     turns: Arc<turns::Turns>,
     helpers: Arc<relief::Helpers>,
@@ -156,23 +155,16 @@ impl Context {
         let stripes = stripes.into_iter().map(|stripe| self.scan.stripes[stripe]).collect();
         Context { scan: Scan { stripes, ..self.scan }, view: self.view.clone(), table: self.table.clone() }
     }
-
-    /// Whether what is rebuilt of a stripe is all that its columns will ever have, and so is worth stashing.
-    fn lasts(&self, stripe: usize, want: &lanes::Want) -> bool {
-        let name = self.scan.stripes[stripe];
-        want.rows.is_none() && self.view.stripe(name.id).is_some_and(|it| it.closed && it.name() == name)
-    }
 }
 
 impl Reader {
-    /// Also serves other peers' readers. As a stand-in it keeps up to `stash_bytes` on its disk.
-    pub fn start(host: Host, net: Net, catalog: Catalog, store: Store, stash_bytes: u64) -> Reader {
-        let (stash, (turns, helpers)) = (stash::Stash::start(host.clone(), stash_bytes), Default::default());
+    /// Also serves other peers' readers. It fetches its mirrors from now on.
+    pub fn start(host: Host, net: Net, catalog: Catalog, store: Store, mirroring: Mirroring) -> Reader {
+        let (mirrors, (turns, helpers)) = (Arc::new(mirrors::Mirrors::new(mirroring)), Default::default());
         let cache = host.memory().enrol(cache::Cache::default());
-        let (summaries, masks) = (host.memory().enrol(summaries::Summaries::default()), Arc::default());
+        let masks = Arc::default();
         let heavy_reads = Arc::new(tokio::sync::Semaphore::new(room::HEAVY_READS));
-        let reader =
-            Reader { host, net, catalog, store, cache, stash, summaries, masks, turns, helpers, heavy_reads };
+        let reader = Reader { host, net, catalog, store, cache, mirrors, masks, turns, helpers, heavy_reads };
         reader.serve(Reader::serve_describe);
         reader.serve(Reader::serve_stored_as);
         reader.serve(Reader::serve_lanes);
@@ -185,8 +177,14 @@ impl Reader {
         reader.serve(Reader::serve_add_tags);
         reader.serve(Reader::serve_residues);
         reader.serve(Reader::serve_summary);
-        tokio::spawn(reader.clone().send_summaries());
+        reader.serve(Reader::serve_mirror);
+        tokio::spawn(reader.clone().keep_mirrors());
         reader
+    }
+
+    /// For work that shares its disk.
+    pub fn store(&self) -> &Store {
+        &self.store
     }
 
     /// See [`Store::sealed_losses`].
@@ -194,27 +192,16 @@ impl Reader {
         self.store.sealed_losses()
     }
 
-    /// What this peer keeps on its disk as a stand-in.
-    pub fn stash_bytes(&self) -> u64 {
-        self.stash.bytes()
-    }
-
     /// Whether this peer has kept a slice of a column for most of the scan's stripes, and need not rebuild those.
     pub fn has_kept(&self, scan: &Scan, slice: Slice, column: ColumnId) -> bool {
-        let keys = scan.stripes.iter().map(|&name| (name, slice.position(), column));
-        let kept = keys.filter(|key| self.stash.find(key).is_some() || self.cache.get(key, None).is_some());
+        let kept = scan.stripes.iter().filter(|name| self.has_copy(name, slice, column));
         2 * kept.count() > scan.stripes.len()
     }
 
-    /// Erases the values that this peer has kept of these stripes as a stand-in.
+    /// Erases the values that this peer has kept of these stripes as a stand-in. Their mirrors go with their fragments.
     pub async fn erase(&self, stripes: BTreeSet<StripeId>) {
         self.cache.erase(&stripes);
-        self.stash.clone().erase(stripes).await;
-    }
-
-    /// Forgets what holders have told of their values.
-    pub fn shed_cache(&self) {
-        self.summaries.forget();
+        self.store.sweep_mirrors().await;
     }
 
     fn serve<R: Request, F>(&self, handler: fn(Reader, PeerId, R) -> F)
@@ -236,18 +223,14 @@ impl Reader {
             }
         }
         match scan.slot_of(self.net.me()) {
-            Some(slot) if missing.is_empty() => {
-                let is_heavy = (0..fragments.len()).any(|stripe| context.is_heavy(stripe));
-                Ok(Local {
-                    table: context.table,
-                    slot,
-                    fragments,
-                    is_heavy,
-                    summaries: self.summaries.clone(),
-                    snapshot: scan.snapshot,
-                    view: context.view,
-                })
-            }
+            Some(slot) if missing.is_empty() => Ok(Local {
+                table: context.table,
+                slot,
+                fragments,
+                mirrors: self.mirrors.clone(),
+                snapshot: scan.snapshot,
+                view: context.view,
+            }),
             _ => Err(ReadError::Missing(missing)),
         }
     }

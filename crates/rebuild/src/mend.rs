@@ -55,8 +55,10 @@ impl Mending<'_> {
             (described, _) => return described,
         };
         let (mut directory, mut pieces) = (Directory::default(), Vec::new());
-        for (append, entry) in (0..).zip(entries) {
-            let (zones, manifest) = self.describe_scrap(Some(append)).await?;
+        let describe = |append| self.describe_scrap(Some(append));
+        let mut described = stream::iter(0..entries.len() as u32).map(describe).buffered(APPENDS_AT_ONCE);
+        for entry in entries {
+            let (zones, manifest) = described.try_next().await?.ok_or(ReadError::Inconsistent)?;
             directory.append(&zones, entry.snapshot);
             pieces.push((entry, manifest));
         }

@@ -143,9 +143,8 @@ impl Reader {
             rebuilt = self.net.within(PATIENCE, self.ask_for_relief(helper.slot, order, errand)) => rebuilt.flatten(),
             () = self.net.stays_silent(helper.peer, WHILE_BUSY) => None,
         };
-        match &rebuilt {
-            Some(rebuilt) => self.stash_target(order, rebuilt),
-            None => helper.rest = self.net.stretched(PATIENCE),
+        if rebuilt.is_none() {
+            helper.rest = self.net.stretched(PATIENCE);
         }
         drop(helper);
         rebuilt
@@ -169,18 +168,6 @@ impl Reader {
             part.open(|_| expected).filter(|columns| columns.len() == order.wants[stripe].columns.len())
         };
         (stripes.len() == scan.stripes.len()).then(|| stripes.into_iter().enumerate().map(open).collect())?
-    }
-
-    /// The other nine slices never came here, but this one serves for as long as its holder is out.
-    pub(crate) fn stash_target(&self, order: &Order, rebuilt: &[Vec<Symbols>]) {
-        let lasting = (0..rebuilt.len()).filter(|&at| order.context.lasts(at, &order.wants[at]));
-        let items = lasting.flat_map(|at| {
-            let key = move |&column| (order.context.scan.stripes[at], order.target, column);
-            order.wants[at].columns.iter().map(key).zip(rebuilt[at].iter().cloned())
-        });
-        if self.stash.is_on() {
-            self.stash.offer(items.collect());
-        }
     }
 
     pub(crate) async fn serve_spare(self, _from: PeerId, _: Spare) -> bool {

@@ -17,6 +17,7 @@ use crate::describe::{Description, Shape};
 use crate::encoded::Encoded;
 use crate::gather::{Errand, Purpose};
 use crate::lanes::{Lanes, Strings, Want};
+use crate::parts::LONG_LINES;
 use crate::scan::{ByStripe, Stamp, digest_of};
 use crate::show::{Show, Shown};
 use crate::{Context, ReadError, Reader, Result, Scan};
@@ -50,7 +51,8 @@ impl Reader {
             .ids()
             .map(|column| self.repair_column(&context, &errand, &shape, slot, column));
         let columns: Vec<_> = columns.collect();
-        let columns: Vec<Symbols> = stream::iter(columns).buffered(COLUMNS_AT_ONCE).try_collect().await?;
+        let at_once = if directory.lines() > LONG_LINES { 1 } else { COLUMNS_AT_ONCE };
+        let columns: Vec<Symbols> = stream::iter(columns).buffered(at_once).try_collect().await?;
         let lanes = context.table.schema.ids().zip(columns).flat_map(|(column, symbols)| {
             Lane::of(column).into_iter().zip([symbols.low, symbols.high, symbols.null])
         });

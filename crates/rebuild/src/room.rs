@@ -3,14 +3,15 @@
 //! A reply is made and arrives in one piece, and one that waits for a slow link or a busy peer stays in memory.
 //! Very long strings are also read in one piece, so a step has their room set aside before it begins.
 
+use catalog::View;
 use host::Reservation;
-use layout::{ColumnId, MAX_ZONE_LINES, Summary, Table, Type, WORDS_TO_A_LINE};
+use layout::{ColumnId, MAX_ZONE_LINES, StripeId, Summary, Table, Type, WORDS_TO_A_LINE};
 use pack::Selection;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::gather::Purpose;
 use crate::lanes::Width;
-use crate::{Context, ReadError, Reader, Result, WAIT_FOR_ROOM};
+use crate::{Context, Local, ReadError, Reader, Result, WAIT_FOR_ROOM};
 
 /// Packed, as a rule.
 const BYTES_TO_A_SYMBOL: usize = 4;
@@ -28,21 +29,28 @@ pub(crate) const HEAVY_READS: usize = 2;
 /// Whoever has it must wait for no other peer.
 pub(crate) type RoomToRead = (Reservation, OwnedSemaphorePermit);
 
-/// Otherwise a stripe's weight may be that of its lines.
-fn has_long_strings(stripe: &Summary) -> bool {
-    stripe.weight > stripe.rows / 4
-}
-
 pub(crate) fn has_text(table: &Table, columns: &[ColumnId]) -> bool {
     columns.iter().any(|&id| table.schema.column(id).ty == Type::Varchar)
+}
+
+impl Local {
+    /// Whether any of its stripes is [heavy](Context::is_heavy). Finding a folded stripe takes about as long as a small step
+    /// spends on it, so ask only for a step that reads strings.
+    pub(crate) fn is_heavy(&self) -> bool {
+        self.fragments.iter().any(|fragment| Context::is_heavy_in(&self.view, fragment.name().id))
+    }
 }
 
 impl Context {
     /// Whether reading a stripe's strings may take more than the room with which every task begins.
     pub(crate) fn is_heavy(&self, stripe: usize) -> bool {
-        self.view.stripe(self.scan.stripes[stripe].id).is_some_and(|it| {
+        Context::is_heavy_in(&self.view, self.scan.stripes[stripe].id)
+    }
+
+    fn is_heavy_in(view: &View, stripe: StripeId) -> bool {
+        view.stripe(stripe).is_some_and(|it| {
             let words = it.summary.weight * WORDS_TO_A_LINE as u64;
-            has_long_strings(&it.summary)
+            it.summary.has_long_strings()
                 && words
                     > USUAL_HEAP_WORDS.min((HEAVY_WORDS_TO_A_ROW * it.summary.rows).max(USUAL_HEAP_WORDS / 4))
         })
@@ -59,12 +67,18 @@ impl Context {
         let summary = has_text(&self.table, columns)
             .then(|| Some(self.view.stripe(self.scan.stripes[stripe].id)?.summary))
             .flatten();
-        let Some(summary) = summary.filter(has_long_strings) else { return 0 };
+        let Some(summary) = summary.filter(Summary::has_long_strings) else { return 0 };
         let words = summary.weight as usize * WORDS_TO_A_LINE;
         // Strings are read by whole zones.
         let of_zones =
             |rows: &Selection| words.saturating_mul(rows.count() * MAX_ZONE_LINES) / rows.len().max(1);
         rows.map_or(words, |rows| words.min(of_zones(rows)))
+    }
+
+    /// A guess at whole columns of a sealed stripe of so many `lines`, as their holder has compressed them.
+    pub(crate) fn stored_bytes(&self, stripe: usize, lines: usize, columns: &[ColumnId]) -> usize {
+        lines * columns.len() * BYTES_TO_A_SYMBOL
+            + self.long_strings(stripe, columns, None) * size_of::<i64>()
     }
 
     /// A guess at one member's reply for a stripe of so many `lines`.

@@ -1,6 +1,6 @@
 //! Shows a peer one family of one slice: its holder does, or else a stand-in that rebuilds it.
 
-use layout::{ColumnId, Digest, Slice, Slot, StripeId, Symbols, Values};
+use layout::{ColumnId, Slice, Slot, StripeId, Symbols, Values};
 use net::{PeerId, Request};
 use pack::Selection;
 use serde::{Deserialize, Serialize};
@@ -25,7 +25,7 @@ pub fn is_kept(rows: &Selection) -> bool {
 /// Which of a family's parity slots stands in for a stripe, and if it is out, the next. It is the same for every
 /// query and every slice, so that what was kept from one rebuild is found by the next.
 pub fn stand_in_of(stripe: StripeId) -> usize {
-    Digest::EMPTY.mix(stripe.0).0 as usize % layout::PARITY
+    layout::class_of(stripe)
 }
 
 pub(crate) fn is_dense(rows: &Selection, has_strings: bool) -> bool {
@@ -99,7 +99,11 @@ impl Reader {
         let mut slots = diagonal.parity_slots(family).to_vec();
         slots.rotate_left(stand_in_of(scan.stripes[0].id));
         slots.retain(|&slot| diagonal.may_decode(slot, family));
-        slots.sort_by_key(|&slot| scan.member(slot) != self.net.me());
+        let mirror =
+            |rank| diagonal.mirror(layout::class_of(scan.stripes[0].id), request.slice, family, rank);
+        let rank_of =
+            |slot| (0..self.mirrors()).find(|&rank| mirror(rank) == Some(slot)).unwrap_or(usize::MAX);
+        slots.sort_by_key(|&slot| (scan.member(slot) != self.net.me(), rank_of(slot)));
         let by_ring = slots.is_empty();
         if !(by_ring && self.doubts(scan, errand, holder)) {
             slots.insert(0, holder);

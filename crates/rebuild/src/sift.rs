@@ -1,8 +1,7 @@
 //! Rules out rows of a lost slice that cannot have a sought value, before any of it is rebuilt.
 //!
-//! First the stand-in drops the stripes whose [summaries](crate::summaries) lack the value. For the rest, members send it
-//! their symbols modulo small primes ([`code::Sieve`]), and about one line in thirty is left. That is less than the
-//! symbols that it would be sent otherwise, and goes only to a slot that may decode the family (invariant 1).
+//! Members send the stand-in their symbols modulo small primes ([`code::Sieve`]), and about one line in thirty is left. That is
+//! less than the symbols that it would be sent otherwise, and goes only to a slot that may decode the family (invariant 1).
 //!
 //! A row is dropped only on like replies from all the sieve's terms (invariant 5). Whatever goes wrong leaves rows in.
 
@@ -23,7 +22,7 @@ use crate::encoded::Encoded;
 use crate::gather::{Errand, Purpose};
 use crate::scan::{ByStripe, Stamp, Stamped, digest_of};
 use crate::slice::BATCH_STRIPES;
-use crate::{BATCHES_AT_ONCE, Context, ReadError, Reader, Result, Scan};
+use crate::{BATCHES_AT_ONCE, Context, Fetching, ReadError, Reader, Result, Scan};
 
 /// Fewer lines are rebuilt sooner than a round trip is made.
 const FEWEST_LINES: usize = 1 << 14;
@@ -73,7 +72,7 @@ impl Reader {
         column: ColumnId,
         sought: &[i64],
         rows: &mut [Selection],
-        avoid: SlotSet,
+        Fetching { avoid, uses_mirrors, .. }: Fetching,
     ) -> Result<bool> {
         let context = &self.context(scan, None).await?;
         let (schema, errand) = (&context.table.schema, Errand { avoid, ..Errand::default() });
@@ -86,13 +85,11 @@ impl Reader {
         let (target, mut left) = (slice.position(), Batch::new());
         let had_rows = rows.iter().any(|rows| !rows.is_empty());
         for (stripe, fragment) in self.own_fragments(context).enumerate() {
-            let (key, rows) = ((scan.stripes[stripe], target, column), &mut rows[stripe]);
-            if self.summaries.rule_out(&context.view, &key, sought) {
-                *rows = Selection::default();
-            } else if fragment.is_some_and(|fragment| fragment.lines() == rows.len())
+            let (key, rows) = ((scan.stripes[stripe], target, column), &rows[stripe]);
+            if fragment.is_some_and(|fragment| fragment.lines() == rows.len())
                 && !rows.is_empty()
                 && self.cache.get(&key, Some(rows)).is_none()
-                && self.stash.find(&key).is_none()
+                && !(uses_mirrors && self.has_mirror(&key.0, slice, column))
             {
                 left.push((stripe, rows.clone()));
             }

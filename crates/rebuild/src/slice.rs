@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use futures::{StreamExt, stream};
-use layout::{ColumnId, Directory, Family, Lane, Part, Slice, SlotSet, Symbols, Table, Values};
+use layout::{ColumnId, Directory, Lane, Part, Slice, SlotSet, Symbols, Table, Values};
 use net::PeerId;
 use pack::Selection;
 
@@ -14,7 +14,6 @@ use crate::gather::{Errand, Help};
 use crate::lanes::Width;
 use crate::room::{RoomToRead, has_text};
 use crate::show::{Show, Shown, is_dense, is_rebuilt_whole, stand_in_of};
-use crate::summaries::Summaries;
 use crate::{BATCHES_AT_ONCE, Context, Local, ReadError, Reader, Result, Scan, WAIT_FOR_ROOM, lacking};
 
 /// A batch ends at this many stripes, or once it has this many symbols. A stand-in receives ten times those.
@@ -34,11 +33,12 @@ pub struct SliceData {
     shapes: Vec<Option<Shape>>,
     /// What is not on this peer's disk.
     fetched: BTreeMap<(usize, ColumnId), Shown>,
+    /// What this peer has in place of the holder's fragment.
+    mirrors: BTreeMap<(usize, ColumnId), store::Fragment>,
     /// The rows that were asked for, of the stripes of which only those travelled.
     sparse: BTreeMap<usize, Selection>,
     rebuilt: bool,
     help: Help,
-    summaries: Arc<Summaries>,
     _room: Option<RoomToRead>,
 }
 
@@ -51,6 +51,8 @@ pub struct Fetching {
     pub claim: Option<flow::Claim>,
     /// More is [`ReadError::TooLarge`].
     pub most_bytes: usize,
+    /// Whether this peer's mirrors are read. One that proves to be rotten fails the read with [`ReadError::Missing`].
+    pub uses_mirrors: bool,
 }
 
 impl Reader {
@@ -61,7 +63,7 @@ impl Reader {
         slice: Slice,
         columns: &[ColumnId],
         rows: &[Selection],
-        Fetching { avoid, claim, most_bytes }: Fetching,
+        Fetching { avoid, claim, most_bytes, uses_mirrors }: Fetching,
     ) -> Result<SliceData> {
         let context = self.context(scan, None).await?;
         let (diagonal, families) = (context.table.schema.diagonal(), context.families_of(columns)?);
@@ -75,9 +77,12 @@ impl Reader {
         let errand = Errand { avoid, claim, ..Errand::default() };
         let shapes = self.shapes(&context, &errand, |stripe| !rows[stripe].is_empty()).await?;
         let (table, fetched, sparse) = (context.table.clone(), BTreeMap::new(), BTreeMap::new());
-        let (summaries, help) = (self.summaries.clone(), Help::new());
+        let help = Help::new();
+        let mirrors =
+            if uses_mirrors { mirrors_of(&table, &shapes, slice, columns) } else { BTreeMap::new() };
         let mut data =
-            SliceData { table, slice, shapes, fetched, sparse, rebuilt: false, help, summaries, _room: None };
+            SliceData { table, slice, shapes, fetched, mirrors, sparse, rebuilt: false, help, _room: None };
+        self.mirrors.note_queried(scan.table, columns);
 
         let (mut batches, mut at_once) = (Vec::new(), BATCHES_AT_ONCE);
         for family in families.iter() {
@@ -87,6 +92,8 @@ impl Reader {
                 // The exception to invariant 1 covers the rows that were asked for, and no others.
                 _ if excepted => vec![None; rows.len()],
                 Some(_) => {
+                    data.rebuilt |=
+                        data.mirrors.keys().any(|(at, id)| !rows[*at].is_empty() && columns.contains(id));
                     // Each batch under way has room set aside, which for long strings is much.
                     if (0..rows.len()).all(|stripe| context.long_strings(stripe, &columns, None) == 0) {
                         at_once = BATCHES_WITH_HELP;
@@ -95,14 +102,17 @@ impl Reader {
                 }
                 None => data.whole_if(&columns, rows, is_dense),
             };
-            let is_holder = scan.member(diagonal.holder(family, slice)) == self.net.me();
-            batches.extend(data.plan(&context, family, &columns, rows, &whole, is_holder));
+            let holder = diagonal.holder(family, slice);
+            let asks_stand_ins = scan.member(holder) == self.net.me()
+                || self.doubts(scan, &errand, holder)
+                    && self.standing_in(&context, &errand, family, slice).is_none();
+            batches.extend(data.plan(&context, &columns, rows, &whole, asks_stand_ins));
         }
         let behind = (0..batches.len()).rev().map(|behind| u8::try_from(behind).unwrap_or(u8::MAX));
         let fetch = |(batch, behind)| data.fetch(self, &context, &errand, batch, behind, excepted);
         let fetches: Vec<_> = batches.iter().zip(behind).map(fetch).collect();
         let mut fetches = stream::iter(fetches).buffer_unordered(at_once);
-        let (mut fetched, mut rebuilt, mut bytes) = (BTreeMap::new(), false, 0);
+        let (mut fetched, mut rebuilt, mut bytes) = (BTreeMap::new(), data.rebuilt, 0);
         while let Some(outcome) = fetches.next().await {
             let (batch, stripes, was_rebuilt) = outcome?;
             rebuilt |= was_rebuilt;
@@ -139,6 +149,23 @@ impl Reader {
     }
 }
 
+/// Only a slot that may decode a family has mirrors of it.
+fn mirrors_of(
+    table: &Table,
+    shapes: &[Option<Shape>],
+    slice: Slice,
+    columns: &[ColumnId],
+) -> BTreeMap<(usize, ColumnId), store::Fragment> {
+    let (mut mirrors, schema) = (BTreeMap::new(), &table.schema);
+    for (stripe, shape) in shapes.iter().enumerate() {
+        let Some(Shape::Own(own)) = shape else { continue };
+        let columns =
+            columns.iter().filter(|&&id| schema.diagonal().may_decode(own.slot(), schema.column(id).family));
+        mirrors.extend(columns.filter_map(|&id| Some(((stripe, id), own.mirror(slice, id)?))));
+    }
+    mirrors
+}
+
 /// If a stripe's lanes travel whole, how many symbols they count for.
 type Whole = Option<usize>;
 
@@ -153,23 +180,27 @@ fn weight_of(table: &Table, directory: &Directory, columns: &[ColumnId]) -> usiz
 }
 
 impl Local {
-    /// Any rows of `columns`, with no waiting, if this member stores that slice of them all, and they need no room set aside.
-    pub fn slice(&self, slice: Slice, columns: &[ColumnId]) -> Option<SliceData> {
-        let schema = &self.table.schema;
-        let is_held = |&id: &ColumnId| schema.diagonal().holder(schema.column(id).family, slice) == self.slot;
-        (columns.iter().all(is_held) && !(self.is_heavy && has_text(&self.table, columns))).then(|| {
-            SliceData {
-                table: self.table.clone(),
-                slice,
-                shapes: self.fragments.iter().cloned().map(Shape::Own).map(Some).collect(),
-                fetched: BTreeMap::new(),
-                sparse: BTreeMap::new(),
-                rebuilt: false,
-                help: Help::new(),
-                summaries: self.summaries.clone(),
-                _room: None,
-            }
-        })
+    /// Any rows of `columns`, with no waiting, if this member holds or mirrors that slice of them all, and they need no room
+    /// set aside. See [`Fetching::uses_mirrors`].
+    pub fn slice(&self, slice: Slice, columns: &[ColumnId], uses_mirrors: bool) -> Option<SliceData> {
+        let (table, shapes) =
+            (self.table.clone(), Vec::from_iter(self.fragments.iter().cloned().map(Shape::Own).map(Some)));
+        let mirrors =
+            if uses_mirrors { mirrors_of(&table, &shapes, slice, columns) } else { BTreeMap::new() };
+        self.mirrors.note_queried(table.id, columns);
+        let data = SliceData {
+            table,
+            slice,
+            shapes,
+            fetched: BTreeMap::new(),
+            rebuilt: !mirrors.is_empty(),
+            mirrors,
+            sparse: BTreeMap::new(),
+            help: Help::new(),
+            _room: None,
+        };
+        let has_all = (0..self.fragments.len()).all(|stripe| data.lacking(stripe, columns).next().is_none());
+        (has_all && !(has_text(&self.table, columns) && self.is_heavy())).then_some(data)
     }
 }
 
@@ -196,49 +227,54 @@ impl SliceData {
     ) -> Vec<Whole> {
         let (width, has_strings) =
             (Width::guess(&self.table.schema, columns).symbols, self.has_strings(columns));
-        let whole = |(rows, shape): (&Selection, &Option<Shape>)| {
+        let whole = |(stripe, (rows, shape)): (usize, (&Selection, &Option<Shape>))| {
             shape
                 .as_ref()
-                .filter(|_| !rows.is_empty() && pays(rows, has_strings))
+                .filter(|_| {
+                    self.lacking(stripe, columns).next().is_some()
+                        && !rows.is_empty()
+                        && pays(rows, has_strings)
+                })
                 .map(|shape| shape.lines() * width)
         };
-        rows.iter().zip(&self.shapes).map(whole).collect()
+        rows.iter().zip(&self.shapes).enumerate().map(whole).collect()
     }
 
     /// Cuts what this peer does not hold of a family into batches, and notes which stripes are sparse.
     fn plan(
         &mut self,
         context: &Context,
-        family: Family,
         columns: &[ColumnId],
         rows: &[Selection],
         whole: &[Whole],
-        is_holder: bool,
+        asks_stand_ins: bool,
     ) -> Vec<Batch> {
         let width = Width::guess(&self.table.schema, columns).symbols;
         let (mut batches, mut symbols): (Vec<Batch>, _) = (Vec::new(), 0);
-        // What a holder lacks comes from stand-ins. A batch goes to one of them, which has kept only its own stripes.
-        let stand_in = |stripe: usize| is_holder.then(|| stand_in_of(context.scan.stripes[stripe].id));
+        // A batch goes to one stand-in, which mirrors or has kept only the stripes of its own class.
+        let stand_in = |stripe: usize| asks_stand_ins.then(|| stand_in_of(context.scan.stripes[stripe].id));
         let mut stripes = Vec::from_iter(rows.iter().enumerate());
-        stripes.sort_by_key(|&(stripe, _)| self.own(stripe, family).is_none().then(|| stand_in(stripe)));
+        stripes.sort_by_key(|&(stripe, _)| self.lacking(stripe, columns).next().map(|_| stand_in(stripe)));
         for (stripe, rows) in stripes {
             let Some(shape) = &self.shapes[stripe] else { continue };
-            if self.own(stripe, family).is_some() || rows.is_empty() {
+            let lacking = Vec::from_iter(self.lacking(stripe, columns));
+            if lacking.is_empty() || rows.is_empty() {
                 continue;
             }
             if whole[stripe].is_none() {
-                self.sparse.insert(stripe, Selection::from_words(rows.words().to_vec(), shape.lines()));
+                self.sparse.insert(stripe, rows.clone().resized(shape.lines()));
             }
             match batches.last_mut() {
                 Some(last)
                     if last.stripes.len() < BATCH_STRIPES
                         && symbols < BATCH_SYMBOLS
+                        && last.columns == lacking
                         && stand_in(last.stripes[0]) == stand_in(stripe) =>
                 {
                     last.stripes.push(stripe)
                 }
                 _ => {
-                    batches.push(Batch { columns: columns.to_vec(), stripes: vec![stripe] });
+                    batches.push(Batch { columns: lacking, stripes: vec![stripe] });
                     symbols = 0;
                 }
             }
@@ -280,13 +316,25 @@ impl SliceData {
         has_text(&self.table, columns)
     }
 
-    /// This peer's fragment of the stripe, if it stores this slice of the family.
-    fn own(&self, stripe: usize, family: Family) -> Option<&store::Fragment> {
-        let Some(Shape::Own(fragment)) = &self.shapes[stripe] else { return None };
-        (fragment.slot() == self.table.schema.diagonal().holder(family, self.slice)).then_some(fragment)
+    /// This peer's fragment of the stripe if it holds this slice of the column, or else its mirror.
+    fn own(&self, stripe: usize, column: ColumnId) -> Option<&store::Fragment> {
+        let (Some(Shape::Own(fragment)), schema) = (&self.shapes[stripe], &self.table.schema) else {
+            return None;
+        };
+        let is_held = fragment.slot() == schema.diagonal().holder(schema.column(column).family, self.slice);
+        if is_held { Some(fragment) } else { self.mirrors.get(&(stripe, column)) }
     }
 
-    /// Whether any of it was rebuilt, now or earlier.
+    fn lacking(&self, stripe: usize, columns: &[ColumnId]) -> impl Iterator<Item = ColumnId> {
+        columns.iter().copied().filter(move |&column| self.own(stripe, column).is_none())
+    }
+
+    /// See [`Fetching::uses_mirrors`].
+    pub fn reads_mirrors(&self) -> bool {
+        !self.mirrors.is_empty()
+    }
+
+    /// Whether any of it was rebuilt, now or earlier, or is a mirror that stands in for its holder.
     pub fn rebuilt(&self) -> bool {
         self.rebuilt
     }
@@ -397,7 +445,6 @@ impl SliceData {
         match fragment.presence(lane) {
             Some(presence) if sought.iter().all(|&symbol| presence.lacks(symbol)) => {
                 rows.clear_range(0..rows.len());
-                self.summaries.offer(fragment, self.slice, column, presence);
             }
             Some(_) => narrow(rows)?,
             None => {
@@ -412,7 +459,7 @@ impl SliceData {
     }
 
     fn holding(&self, stripe: usize, column: ColumnId) -> Result<&store::Fragment> {
-        self.own(stripe, self.table.schema.column(column).family).ok_or(ReadError::Inconsistent)
+        self.own(stripe, column).ok_or(ReadError::Inconsistent)
     }
 
     /// What it takes to read `rows` of a column.
@@ -455,9 +502,13 @@ impl Opened<'_> {
                 let rows = if rows.is_empty() { &Selection::none(0) } else { rows };
                 Ok(Values::read(self.table, self.column, symbols, directory, rows)?)
             }
+            Form::Rows { asked, values: Values::Words { values, nulls: None } }
+                if let Some(run) = rows.run_among(asked) =>
+            {
+                Ok(Values::Words { values: values[run].to_vec(), nulls: None })
+            }
             Form::Rows { asked, values } => {
-                let picked = Selection::from_words(rows.words().to_vec(), asked.len()).among(asked);
-                let places: Vec<_> = Selection::from_words(picked, values.len()).ones().collect();
+                let places = rows.places_among(asked);
                 if places.len() != rows.count() {
                     return Err(ReadError::Inconsistent);
                 }

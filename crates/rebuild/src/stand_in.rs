@@ -1,4 +1,4 @@
-//! A stand-in's work: it answers for a holder that is out, from what it has kept or by rebuilding.
+//! A stand-in's work: it answers for a holder that is out, from its mirrors, from what it has kept, or by rebuilding.
 
 use std::collections::BTreeMap;
 
@@ -9,7 +9,7 @@ use crate::cache::Key;
 use crate::decode::Order;
 use crate::describe::Shape;
 use crate::gather::{Errand, Purpose};
-use crate::lanes::{Strings, Want};
+use crate::lanes::{Strings, Want, picked};
 use crate::show::{Show, Shown, is_kept};
 use crate::{BATCHES_AT_ONCE, Context, ReadError, Reader, Result, WAIT_FOR_ROOM, turns};
 
@@ -35,7 +35,10 @@ impl Reader {
         if !request.rows.iter().zip(shapes).all(fits) {
             return Err(ReadError::Inconsistent);
         }
-        let stripes = self.rebuild_slice(context, errand, request, shapes).await?;
+        // A step of this peer's own asks only for what it has not found in its mirrors.
+        let mirrored =
+            if for_self { BTreeMap::new() } else { self.take_from_mirrors(errand, request, shapes).await };
+        let stripes = self.rebuild_slice(context, errand, request, shapes, mirrored).await?;
         if for_self || request.rows.iter().all(Option::is_none) {
             return Ok(stripes
                 .into_iter()
@@ -62,19 +65,20 @@ impl Reader {
         self.host.compute(errand.purpose.priority(), cut).await
     }
 
-    /// By stripe, then by column: from the cache or the stash, from another query's rebuild, or rebuilt now.
+    /// By stripe, then by column: from what is in `have`, from the cache, from another query's rebuild, or rebuilt now.
     async fn rebuild_slice(
         &self,
         context: &Context,
         errand: &Errand,
         request: &Show,
         shapes: &[Shape],
+        mut have: BTreeMap<Key, Symbols>,
     ) -> Result<Vec<Vec<Symbols>>> {
         let target = request.slice.position();
         let key = |stripe: usize, column: ColumnId| (context.scan.stripes[stripe], target, column);
         let keys_of = |stripe| request.columns.iter().map(move |&column| (key(stripe, column), stripe));
         let keys: BTreeMap<_, _> = (0..shapes.len()).flat_map(keys_of).collect();
-        let (mut have, mut claims) = (self.take_from_stash(keys.keys(), errand).await, BTreeMap::new());
+        let mut claims = BTreeMap::new();
         let mut lacking: BTreeMap<usize, Vec<ColumnId>> = BTreeMap::new();
         for (key, stripe) in keys {
             let rows = request.rows[stripe].as_ref();
@@ -119,22 +123,33 @@ impl Reader {
             .collect())
     }
 
-    async fn take_from_stash(
+    /// Enough of each column for the rows that were asked for. What cannot be read is left out.
+    async fn take_from_mirrors(
         &self,
-        keys: impl Iterator<Item = &Key>,
         errand: &Errand,
+        request: &Show,
+        shapes: &[Shape],
     ) -> BTreeMap<Key, Symbols> {
-        let places: Vec<_> = keys
-            .filter_map(|key| Some((*key, self.stash.find(key)?)))
-            .filter(|(key, _)| self.cache.get(key, None).is_none())
-            .collect();
-        if places.is_empty() {
+        let mut found = Vec::new();
+        for (stripe, shape) in shapes.iter().enumerate() {
+            let Shape::Own(own) = shape else { continue };
+            let mirror = |&column| Some((stripe, column, own.mirror(request.slice, column)?));
+            found.extend(request.columns.iter().filter_map(mirror));
+        }
+        if found.is_empty() {
             return BTreeMap::new();
         }
-        let stash = self.stash.clone();
-        let read =
-            move || places.into_iter().filter_map(|(key, place)| Some((key, stash.read(place)?))).collect();
-        self.host.compute(errand.purpose.priority(), read).await
+        let (rows, position) = (request.rows.clone(), request.slice.position());
+        let read = move |(stripe, column, mirror): (usize, ColumnId, store::Fragment)| {
+            let symbols = match &rows[stripe] {
+                Some(rows) => mirror.symbols_of(column, rows, mirror.directory().ok()?.has_heap(column)).ok(),
+                None => picked(&mirror, &[column], None, Strings::WithBytes)?.pop(),
+            };
+            Some(((*mirror.name(), position, column), symbols?))
+        };
+        self.host
+            .compute(errand.purpose.priority(), move || found.into_iter().filter_map(read).collect())
+            .await
     }
 
     /// Rebuilds a position, in the only way that the table's families allow: here, or at a helper that is free sooner.
@@ -163,11 +178,7 @@ impl Reader {
         }
         // A ring brings a tenth of the bytes, a few MiB at a time.
         if is_too_long {
-            let rebuilt = self.ring(order.clone(), errand, excepted).await?;
-            if order.context.table.schema.diagonal().families() > 2 {
-                self.stash_target(&order, &rebuilt);
-            }
-            return Ok(rebuilt);
+            return self.ring(order, errand, excepted).await;
         }
         let room = self.host.memory().room(bytes.min(TURN_BYTES / 2) + long_strings, WAIT_FOR_ROOM).await;
         // No load of queries may stop repair.
@@ -178,7 +189,7 @@ impl Reader {
         let _reserved = self.host.memory().reserve(long_strings);
         match order.context.table.schema.diagonal().families() {
             2 => self.ring(order, errand, excepted).await,
-            _ => self.decode(order, errand).await,
+            _ => self.decode_in_parts(order, errand).await,
         }
     }
 }

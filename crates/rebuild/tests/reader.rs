@@ -1,10 +1,12 @@
 //! Readers among dead, frozen and stale members.
 
 mod hidden_labels;
+mod mirrors;
 mod relief;
 mod rig;
 mod searches;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +18,7 @@ use rig::{Question, Rig};
 use serde::de::{Deserializer, SeqAccess, Visitor};
 use serde::ser::{SerializeTuple, Serializer};
 use serde::{Deserialize, Serialize};
-use shardcount_rebuild::{ReadError, sees};
+use shardcount_rebuild::{Fetching, ReadError, sees};
 
 const FOUR: &[&str] = &["at", "size", "note", "wide"];
 const SHAPES: [&[&str]; 4] = [FOUR, &["wide", "at", "note"], &["note", "wide"], &["size", "at"]];
@@ -116,30 +118,6 @@ async fn few_rows_cost_few_bytes_and_a_rebuild_is_shared_and_kept() {
 }
 
 #[tokio::test]
-async fn one_rebuild_serves_for_every_holder_of_the_column() {
-    let rig = loaded(FOUR).await;
-    for column in ["wide", "note"] {
-        let mut questions = Vec::new();
-        for (slice, every) in [(5, 1), (2, 1), (9, 37)] {
-            questions.push(rig.question(column, Slice(slice), every).await);
-        }
-        let (node, mut costs) = (rig.member(questions[0].parity[0]), Vec::new());
-        let before = node.reader.stash_bytes();
-        for question in &questions {
-            let (_frozen, (rebuilt, bytes)) =
-                (rig.freeze(question.holder).await, question.check(node).await.unwrap());
-            assert!(rebuilt);
-            costs.push(bytes);
-            while node.reader.stash_bytes() == before {
-                tokio::time::sleep(Duration::from_millis(5)).await;
-            }
-        }
-        // What is left is the open stripe.
-        assert!(costs[1].max(costs[2]) * 8 < costs[0], "{column}: {costs:?}");
-    }
-}
-
-#[tokio::test]
 async fn a_blind_family_is_refused_unless_every_family_is_named() {
     let rig = loaded(FOUR).await;
     let question = rig.question("size", Slice(0), 1).await;
@@ -175,6 +153,41 @@ async fn a_newcomer_gets_its_fragment_by_copy_or_by_rebuilding() {
         assert_eq!(rebuilt.lanes, copied.lanes);
         newcomer.store.install(rebuilt).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_long_stripe_is_rebuilt_by_columns_and_its_large_heap_in_runs() {
+    let (columns, slot) = (&["wide", "at", "note"], Slot(5));
+    let mut rig = Rig::start(columns).await;
+    rig.be_patient();
+    rig.append(333, &[]).await;
+    rig.seal().await;
+    // The heap begins late, and some runs end within an append.
+    for note_bytes in [0, 50, 50, 0, 50, 50, 50] {
+        rig.note_bytes = note_bytes;
+        rig.append(100_003, &[]).await;
+    }
+    rig.seal().await;
+    let name = *rig.scan.stripes.last().unwrap();
+    let own = rig.member(slot).store.fragment(&name).unwrap().whole().unwrap();
+    assert!(own.directory.lines() > 70_000 && own.lanes.iter().any(|(_, lane)| lane.len() > 350_000));
+
+    let mut questions = Vec::new();
+    for column in columns {
+        for every in [11, 1] {
+            questions.push(rig.question(column, Slice(3), every).await);
+        }
+    }
+    let out = BTreeSet::from_iter(questions.iter().map(|question| question.holder));
+    assert!(!out.contains(&slot));
+    out.iter().for_each(|&slot| rig.member(slot).net.shutdown());
+    for question in &questions {
+        let seer = question.seers.iter().find(|slot| !out.contains(slot)).unwrap();
+        assert!(question.check(rig.member(*seer)).await.unwrap().0);
+    }
+    let (scan, member) = (shardcount_rebuild::Scan { stripes: vec![name], ..rig.scan }, rig.member(slot));
+    member.store.install(member.reader.rebuild_fragment(&scan, slot).await.unwrap()).await.unwrap();
+    assert_eq!(member.store.fragment(&name).unwrap().whole().unwrap().lanes, own.lanes);
 }
 
 #[tokio::test]
@@ -305,7 +318,10 @@ async fn a_member_sends_its_residues_only_to_a_parity_slot_and_stale_ones_drop_n
     let new = rig.question("size", Slice(0), 1).await;
     let stand_in = rig.member(old.parity[0]);
     let sift = async |question: &Question| {
-        let (mut rows, avoid) = (question.rows.clone(), [question.holder].into_iter().collect());
+        let (mut rows, avoid) = (
+            question.rows.clone(),
+            Fetching { avoid: [question.holder].into_iter().collect(), ..question.fetching() },
+        );
         stand_in
             .reader
             .sift(&question.scan, Slice(0), question.column, &[7], &mut rows, avoid)
@@ -355,7 +371,7 @@ async fn only_two_steps_at_a_time_read_very_long_strings() {
     let holder = rig.member(notes.holder);
     let is_had_at_once = async |it: &Question| {
         let local = rig.member(it.holder).reader.local(&rig.scan, holder.net.me()).await.unwrap();
-        local.slice(it.slice, &[it.column]).is_some()
+        local.slice(it.slice, &[it.column], true).is_some()
     };
     assert!(is_had_at_once(&sizes).await && !is_had_at_once(&notes).await);
     let (first, _second) = (notes.ask(holder).await.unwrap(), notes.ask(holder).await.unwrap());

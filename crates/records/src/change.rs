@@ -113,6 +113,8 @@ pub enum CellChange {
     /// The peer no longer counts as having held a slot.
     Vacated(StripeId, PeerId),
     Widened(Vec<layout::StripeName>),
+    /// These folded stripes of the table become loose. They are in order.
+    Unfolded(TableId, Vec<StripeId>),
 }
 
 impl Change {
@@ -245,6 +247,7 @@ impl Holdings {
             }
             CellChange::Reserved(ref serials) => self.lost_serials.push(serials.clone()),
             CellChange::Widened(ref names) => self.widen(names),
+            CellChange::Unfolded(table, ref ids) => self.unfold(table, ids),
             CellChange::TailDropped(copy) => drop(self.tails.remove(&copy)),
             CellChange::Deleted(table, ref ids) => {
                 let loose = |id: &StripeId| self.stripes.get(*id).is_some();
@@ -271,12 +274,13 @@ impl Holdings {
     /// The loose stripes, once this one is among them.
     fn unfolded(&mut self, id: StripeId) -> &mut Stripes {
         if let Some(StripeRef::Folded(Stripe { table, .. })) = self.stripe(id) {
-            self.folded
-                .take(table, &[id])
-                .into_iter()
-                .for_each(|stripe| self.stripes.insert(Arc::new(stripe)));
+            self.unfold(table, &[id]);
         }
         &mut self.stripes
+    }
+
+    fn unfold(&mut self, table: TableId, ids: &[StripeId]) {
+        self.folded.take(table, ids).into_iter().for_each(|stripe| self.stripes.insert(Arc::new(stripe)));
     }
 
     fn append(&mut self, id: StripeId, table: TableId, group: GroupId, entry: Entry, summary: &Summary) {

@@ -336,6 +336,35 @@ pub enum Command {
         /// Those by which [`AppendRequest::expired`] is right.
         horizons: RangeInclusive<i64>,
     },
+    /// A [`Command::DropView`] whose request had a date, so that no text is kept. It needs version 4.
+    DiscardView {
+        view: TableId,
+        cascade: bool,
+    },
+    /// Likewise a [`Command::CreateView`] that may replace one.
+    OverwriteView(Box<SqlView>),
+    /// A [`Command::DropRollup`] whose request had no date, with the statement to keep. It needs version 4.
+    RetireRollup {
+        rollup: RollupId,
+        statement: String,
+    },
+    /// A [`Command::Move`] of each stripe, with its count of moves. Those for which the fleet's budget has no room are
+    /// passed over. It needs version 4.
+    MoveMany {
+        stripes: Vec<(StripeId, u32)>,
+        to: Target,
+    },
+    /// A [`Command::Holds`] of each stripe, with the group and the count of moves. It needs version 4.
+    HoldsMany {
+        peer: PeerId,
+        stripes: Vec<(StripeId, GroupId, u32)>,
+    },
+    /// The rollup cannot hold this stripe, whose rows will answer for themselves. See `passed_over`. It needs version 4.
+    PassOver {
+        rollup: RollupId,
+        stripe: StripeId,
+        why: String,
+    },
 }
 
 impl Command {
@@ -462,7 +491,7 @@ pub enum Outcome {
     Done,
     Table(TableId),
     Group(GroupId),
-    /// The acknowledgement. For a producer's retry it is the first one, and nothing was added.
+    /// The acknowledgement. For a producer's retry it is the first one, and nothing was added: see also [`Self::CommittedBefore`].
     Committed {
         snapshot: Snapshot,
         rows: u64,
@@ -480,12 +509,20 @@ pub enum Outcome {
         rows: u64,
         behind: Option<Behind>,
     },
-    /// [`Self::Committed`] by another copy of the append in this very entry, so perhaps with other pieces. The proposer must
-    /// wait for a view that has the entry.
-    CommittedAlongside {
+    /// From version 4, the first reply again if that added rows. The proposer must wait for a view that has the snapshot.
+    CommittedBefore {
+        snapshot: Snapshot,
         rows: u64,
         behind: Option<Behind>,
+        by: Pieces,
     },
+}
+
+/// Which of the attempts at an append was committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pieces {
+    pub group: GroupId,
+    pub append: AppendId,
 }
 
 /// A refused commit is refused for good: no later delivery of it can succeed.
@@ -551,9 +588,11 @@ pub enum Refusal {
     #[error("a recovery has lost the record of the producer's last kept append")]
     PlaceLost,
     #[error("the producer had reached sequence {latest} in a dropped table of that name")]
-    SequenceOfDroppedTable { latest: u64 },
+    SequenceOfDroppedTable { latest: u64, note: crate::Note },
     #[error("the horizon has passed other rows than its writer counted")]
     Miscounted,
+    #[error("the trash has no room for the text")]
+    TextsFull,
 }
 
 /// A command as it is stored in the log.

@@ -169,6 +169,14 @@ impl Past {
         self.forgotten = self.forgotten.max(trim(&mut self.only_listed, MOST_ONLY_LISTED_BYTES));
     }
 
+    /// Each with its end, in the order of those.
+    pub(crate) fn views(&self) -> Vec<(&Arc<SqlView>, Snapshot)> {
+        let mut views =
+            Vec::from_iter(self.ended_after(Snapshot(0)).filter_map(|it| Some((it.view()?, it.until))));
+        views.sort_by_key(|&(_, until)| until);
+        views
+    }
+
     /// Has the former views read `new` where they read `old`.
     pub fn redirect(&mut self, old: TableId, new: TableId) {
         for former in self.readable.iter_mut() {

@@ -20,9 +20,19 @@ impl Note {
 
     /// `None` if the text is too long, or has a NUL.
     pub fn new(text: &str) -> Option<Note> {
+        Note::of_bytes(text.as_bytes())
+    }
+
+    /// The same for a listener, whose note is no text.
+    pub fn of_bytes(bytes: &[u8]) -> Option<Note> {
         let mut note = Note::default();
-        note.0.get_mut(..text.len())?.copy_from_slice(text.as_bytes());
-        (!text.contains('\0')).then_some(note)
+        note.0.get_mut(..bytes.len())?.copy_from_slice(bytes);
+        (!bytes.contains(&0)).then_some(note)
+    }
+
+    /// With the padding.
+    pub fn bytes(&self) -> &[u8] {
+        &self.0
     }
 
     pub fn text(&self) -> String {

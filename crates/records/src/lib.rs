@@ -25,7 +25,9 @@ mod history;
 mod labels;
 mod lookups;
 mod numbering;
+mod outages;
 pub mod panel;
+mod passed_over;
 mod placement;
 mod proposer;
 mod records;
@@ -37,6 +39,7 @@ mod salvage;
 mod settings;
 mod state;
 mod stripes;
+mod texts;
 mod trash;
 mod view;
 mod volumes;
@@ -47,8 +50,8 @@ pub use batches::{Batches, GroupOutline};
 pub use change::{Change, CommonChange};
 pub use clock::{Clock, Hold, Tick};
 pub use command::{
-    AppendRequest, Behind, Command, Commit, Creation, Outcome, Proposal, Purpose, Receipt, Refusal, Target,
-    Ticket, Undated,
+    AppendRequest, Behind, Command, Commit, Creation, Outcome, Pieces, Proposal, Purpose, Receipt, Refusal,
+    Target, Ticket, Undated,
 };
 pub use feeders::seniority;
 pub use generation::{Fenced, Generation, Note};
@@ -68,6 +71,7 @@ pub use settings::Settings;
 pub use state::Sealed;
 pub use state::{Part, State, UpgradeStep};
 pub use stripes::{Cohort, Tally};
+pub use texts::{EndedText, MOST_TEXT_BYTES, Text, TextListing, Texts, WantedTexts};
 pub use trash::{Cause, Purged, Trashed};
 pub use view::{Common, View};
 pub use volumes::StripeRef;

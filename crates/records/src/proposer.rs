@@ -17,8 +17,7 @@ pub enum Proposer {
 impl Command {
     pub fn proposer(&self) -> Proposer {
         match self {
-            Command::CreateTable { .. }
-            | Command::DropTable { .. }
+            Command::DropTable { .. }
             | Command::Discard { .. }
             | Command::BeginTable { .. }
             | Command::HasRelation { .. }
@@ -29,6 +28,9 @@ impl Command {
             | Command::ResumeExpiry
             | Command::CreateView { .. }
             | Command::DropView { .. }
+            | Command::DiscardView { .. }
+            | Command::OverwriteView(_)
+            | Command::RetireRollup { .. }
             | Command::CreateRollup { .. }
             | Command::DropRollup { .. }
             | Command::NoSuchRelation { .. }
@@ -51,6 +53,7 @@ impl Command {
             | Command::Tick(_)
             | Command::Widen(_)
             | Command::AddColumn { .. }
+            | Command::CreateTable { .. }
             | Command::Access(AccessChange::RevokePeer(_) | AccessChange::RevokeToken { .. }) => {
                 Proposer::PeerWithGrounds
             }
@@ -82,11 +85,14 @@ impl Command {
             | Command::FormGroup { .. }
             | Command::CloseGroup { .. }
             | Command::Move { .. }
+            | Command::MoveMany { .. }
+            | Command::HoldsMany { .. }
             | Command::Fold { .. }
             | Command::Salvage(_)
             | Command::Reserve { .. }
             | Command::NoteForgotten
             | Command::Rechain(_)
+            | Command::PassOver { .. }
             | Command::AbandonRollup { .. } => Proposer::AnyPeer,
         }
     }

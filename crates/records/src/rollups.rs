@@ -60,7 +60,7 @@ pub struct SheetSize {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Chain {
     pub home: GroupId,
-    /// Oldest first, and never empty.
+    /// In the order in which they were made, and never empty.
     pub builds: Vec<Arc<Build>>,
     /// The runs of all its builds, joined. Worked out when they are first asked for.
     #[serde(skip)]
@@ -101,7 +101,7 @@ impl View {
         self.holdings.groups[&stripe.group].home()
     }
 
-    /// Oldest first.
+    /// In the order in which they were made.
     pub fn chain(&self, rollup: RollupId) -> &[Arc<Build>] {
         self.holdings.chains.get(&rollup).map_or(&[], |chain| &chain.builds)
     }
@@ -141,15 +141,16 @@ impl View {
         group.members.iter().filter(|&&peer| self.is_up(peer)).count() >= WIDTH - PARITY
     }
 
-    /// This cell's stripes that are ready to be rolled up, and have not been. By id.
+    /// This cell's stripes that are ready to be rolled up, and have been neither that nor passed over. The newest comes first.
     pub fn unrolled<'a>(&'a self, rollup: &Rollup) -> impl Iterator<Item = StripeRef<'a>> + use<'a> {
         let (table, wanted) = (rollup.table, rollup.abandoned.is_none());
         let covered = self.holdings.chains.get(&rollup.id).map_or(&[][..], |chain| {
             chain.covered.get_or_init(|| self.join_runs(table, runs_of(&chain.builds), &[]))
         });
         let horizon = self.retention(table).map_or(i64::MIN, crate::Retention::horizon);
-        let stripes =
-            runs::gaps(covered).filter(move |_| wanted).flat_map(move |ids| self.stripes_among(table, ids));
+        let gaps =
+            Vec::from_iter(runs::gaps_of_both(covered, self.passed_runs(rollup.id)).filter(|_| wanted));
+        let stripes = gaps.into_iter().rev().flat_map(move |ids| self.newest_among(table, ids));
         stripes.filter(move |stripe| stripe.closed && !stripe.lies_before(horizon))
     }
 

@@ -53,6 +53,20 @@ pub(crate) fn gaps(runs: &[Run]) -> impl Iterator<Item = RangeInclusive<StripeId
     starts.zip(ends).map(|(start, end)| StripeId(start)..=StripeId(end))
 }
 
+/// The ids that are in neither list, in order. A run of one list may overlap those of the other.
+pub(crate) fn gaps_of_both(
+    one: &[Run],
+    other: &[Run],
+) -> impl Iterator<Item = RangeInclusive<StripeId>> + use<> {
+    let mut runs = sorted(one.iter().chain(other));
+    runs.dedup_by(|next, run| {
+        let overlaps = next.first <= run.last;
+        run.last = if overlaps { run.last.max(next.last) } else { run.last };
+        overlaps
+    });
+    Vec::from_iter(gaps(&runs)).into_iter()
+}
+
 impl View {
     /// Joins the neighbours among `runs` that have no stripe of the table between them, nor any of `others`. Both are in order.
     pub(crate) fn join_runs(&self, table: TableId, mut runs: Vec<Run>, others: &[Run]) -> Vec<Run> {

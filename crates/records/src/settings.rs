@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 #[serde(default)]
 pub struct Settings {
     pub cell_size: u32,
-    /// A stripe closes once it has this many rows.
+    /// A stripe closes once it has this many rows. With the usual number, stripes of small appends grow larger.
     pub stripe_rows: u64,
     /// The first cells are formed once this many peers have joined, or none more has for a minute.
     pub expected_peers: u32,
@@ -19,11 +19,15 @@ pub struct Settings {
     pub producer_bytes: u64,
 }
 
+impl Settings {
+    pub const USUAL_STRIPE_ROWS: u64 = 250_000;
+}
+
 impl Default for Settings {
     fn default() -> Settings {
         Settings {
             cell_size: 140,
-            stripe_rows: 250_000,
+            stripe_rows: Settings::USUAL_STRIPE_ROWS,
             expected_peers: 0,
             voter_grace_ms: 10_000,
             rewrite_ms: 600_000,

@@ -15,7 +15,8 @@ use crate::{Bucket, Definition, Error, Names, Result, Sheet};
 
 /// Bytes of keys in one symbol.
 const WORD: usize = 7;
-/// In a new sheet. A line takes its builder about 200 bytes however few cells it has, and a usual stripe has fewer rows.
+/// In a new sheet. A line takes its builder about 200 bytes however few cells it has, and a bulk load's stripe has fewer rows.
+/// A stripe of small appends has half an hour of them, which is 300,000 lines by the minute with the most keys.
 pub const MOST_LINES: usize = 400_000;
 
 /// A cell is one key in one bucket. Its counters are never all zero.

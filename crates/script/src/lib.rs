@@ -114,12 +114,19 @@ pub fn is_query(statement: &str) -> bool {
         .any(|word| word.eq_ignore_ascii_case(first))
 }
 
+/// Whether its answer is a script: the statements that would make a table or a view.
+pub fn is_show_create(statement: &str) -> bool {
+    let mut tokens = Tokens { rest: statement };
+    ["show", "create"].iter().all(|word| tokens.next().is_some_and(|token| word.eq_ignore_ascii_case(token)))
+}
+
 /// Takes the closing `AS OF snapshot` off a statement that may have one.
 pub fn split_as_of(statement: &str) -> (&str, Option<u64>) {
     let is = |token: &str, word: &str| token.eq_ignore_ascii_case(word);
     let mut tokens = Tokens { rest: statement }.filter(|&token| token != ";");
     let first = tokens.next().unwrap_or_default();
-    if !["drop", "purge", "resume", "alter"].iter().any(|word| is(first, word)) {
+    let replaces = is(first, "create") && tokens.next().is_some_and(|second| is(second, "or"));
+    if !replaces && !["drop", "purge", "resume", "alter"].iter().any(|word| is(first, word)) {
         return (statement, None);
     }
     let [start, of, number] = tokens.fold([""; 3], |[_, second, third], token| [second, third, token]);
@@ -171,6 +178,14 @@ mod tests {
     #[test]
     fn only_the_first_word_makes_a_query() {
         assert!(is_query("/* DROP */ (select 1)") && !is_query("-- SELECT\nCREATE VIEW v AS SELECT 1"));
+    }
+
+    #[test]
+    fn only_the_first_two_words_make_a_show_create() {
+        assert!(is_show_create("Show /* it */ CREATE\nTABLE t"));
+        for other in ["SHOW", "SHOW TEXTS", "SELECT 'SHOW CREATE'", "-- SHOW\nCREATE TABLE t (a INT)"] {
+            assert!(!is_show_create(other), "{other}");
+        }
     }
 
     proptest::proptest! {

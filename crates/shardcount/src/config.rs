@@ -229,9 +229,15 @@ pub struct Tuning {
     /// How long a peer may be away before its fragments are rebuilt on others [default: 900; 15 under dev]
     #[arg(long, value_name = "SECONDS")]
     grace_seconds: Option<u32>,
+    /// The same while most of the peer's zone is away too [default: 14400, or --grace-seconds if given; 15 under dev]
+    #[arg(long, value_name = "SECONDS")]
+    zone_grace_seconds: Option<u32>,
     /// How long a peer's disk or link may be far slower than the others' before its fragments move [default: 300]
     #[arg(long, value_name = "SECONDS")]
     slow_seconds: Option<NonZero<u32>>,
+    /// For about how long a peer is a voter before another takes its turn; 0 is for ever [default: 86400]
+    #[arg(long, value_name = "SECONDS")]
+    vote_turn_seconds: Option<u32>,
     /// The age at which a stripe is sealed, however small [default: 1800]
     #[arg(long, value_name = "SECONDS")]
     stripe_seconds: Option<NonZero<u32>>,
@@ -247,7 +253,13 @@ pub struct Tuning {
     /// How long rows that have expired are kept at least, for the queries that are reading them [default: 30]
     #[arg(long, value_name = "SECONDS")]
     expiry_seconds: Option<u32>,
-    /// Disk for the columns that a peer is sent when it stands in for a straggler [default: 1024]
+    /// How many further copies each slice of recent rows has, so that queries need not wait for a slow peer [default: 1]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(0..=2))]
+    mirrors: Option<u8>,
+    /// How many days of each table's latest rows have mirrors [default: 35]
+    #[arg(long, value_name = "DAYS")]
+    mirror_days: Option<u32>,
+    /// 0 is the same as `--mirrors 0`, and any other value has no effect
     #[arg(long, value_name = "MIB")]
     stash_mib: Option<u32>,
     /// Threads that each peer computes on [default: one a core, up to 4; fewer if many peers share the cores]
@@ -283,12 +295,16 @@ impl Tuning {
         let peer::Settings {
             catalog,
             grace_ms,
+            zone_grace_ms,
             slow_ms,
+            vote_turn_ms,
             stripe_age_ms,
             loose_stripes,
             scrub_ms,
             trash_ms,
             expiry_delay_ms,
+            mirrors,
+            mirror_days,
             stash_mib,
             ..
         } = &mut file.peer.settings;
@@ -298,7 +314,9 @@ impl Tuning {
             self.producers_kib.map_or(catalog.producer_bytes, |kib| u64::from(kib.get()) << 10);
         for (millis, seconds) in [
             (grace_ms, self.grace_seconds),
+            (zone_grace_ms, self.zone_grace_seconds.or(self.grace_seconds)),
             (slow_ms, self.slow_seconds.map(NonZero::get)),
+            (vote_turn_ms, self.vote_turn_seconds),
             (stripe_age_ms, self.stripe_seconds.map(NonZero::get)),
             (trash_ms, self.trash_seconds.or(self.expiry_seconds)),
             (expiry_delay_ms, self.expiry_seconds),
@@ -307,6 +325,8 @@ impl Tuning {
             *millis = seconds.map_or(*millis, |seconds| u64::from(seconds) * 1000);
         }
         *loose_stripes = self.loose_stripes.unwrap_or(*loose_stripes);
+        *mirrors = self.mirrors.unwrap_or(*mirrors);
+        *mirror_days = self.mirror_days.unwrap_or(*mirror_days);
         *stash_mib = self.stash_mib.unwrap_or(*stash_mib);
         file.threads = self.threads.or(file.threads);
         file.memory_mib = self.memory_mib.or(file.memory_mib);

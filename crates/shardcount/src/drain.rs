@@ -1,5 +1,6 @@
 //! `shardcount drain` and `shardcount remove`. The cluster does the work, so either can be interrupted and run again.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use client::{Client, Failure};
@@ -7,10 +8,15 @@ use peer::Seats;
 use serde_json::Value;
 
 use crate::connect::{Connect, block_on};
+use crate::shell::render::printable;
 
 const POLL: Duration = Duration::from_secs(1);
 /// A hand-over that has not moved for so many polls is explained. That takes the status, which calls every peer.
 const POLLS_TO_EXPLAIN: u64 = 5;
+/// Only the status tells of a spool.
+const SPOOL_POLL: Duration = Duration::from_secs(3);
+/// A status waits only a second for each peer, which a busy one may miss.
+const SPOOL_ATTEMPTS: u32 = 3;
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -68,6 +74,15 @@ pub fn remove(target: Target) -> anyhow::Result<()> {
 }
 
 async fn drain(client: &Client, id: &str) -> anyhow::Result<()> {
+    hand_over(client, id).await?;
+    if await_spool(client, id).await? {
+        // The drain may have been cancelled during a long wait.
+        hand_over(client, id).await?;
+    }
+    Ok(())
+}
+
+async fn hand_over(client: &Client, id: &str) -> anyhow::Result<()> {
     let (mut shown, mut unchanged) = (Seats::default(), 0);
     loop {
         let seats: Seats = serde_json::from_value(send(client, id, "drain").await?)?;
@@ -117,6 +132,104 @@ fn explain_wait(id: &str, status: &Value) {
     }
 }
 
+/// What the status says of a peer's spool.
+#[derive(Debug, PartialEq)]
+enum Spool {
+    Empty,
+    /// The tables that its records wait for.
+    Behind(BTreeSet<String>),
+    Down,
+    /// It is up, and has not reported.
+    Unheard,
+}
+
+impl Spool {
+    async fn ask(client: &Client, id: &str) -> Result<Self, Failure> {
+        let mut spool = Self::Unheard;
+        for _ in 0..SPOOL_ATTEMPTS {
+            spool = Self::of(id, &client.status().await?);
+            if matches!(spool, Self::Empty | Self::Behind(_)) {
+                break;
+            }
+        }
+        Ok(spool)
+    }
+
+    fn of(id: &str, status: &Value) -> Self {
+        let [behind, down] = [&status["listeners"]["behind"], &status["peers"]["down"]]
+            .map(|list| list.as_array().map_or(&[][..], Vec::as_slice));
+        let own = behind.iter().filter(|it| it["peer"] == id);
+        let tables = BTreeSet::from_iter(own.map(|it| printable(it["table"].as_str().unwrap_or_default())));
+        // Version 3 gives no list.
+        let unheard = status["listeners"]["unheard_peers"].as_array();
+        if !tables.is_empty() {
+            Self::Behind(tables)
+        } else if down.iter().any(|peer| peer == id) {
+            Self::Down
+        } else if unheard.is_none_or(|all| all.iter().any(|peer| peer == id)) {
+            Self::Unheard
+        } else {
+            Self::Empty
+        }
+    }
+}
+
+/// Whether it had to wait. Once the peer has shown records, its silence does not end the wait.
+async fn await_spool(client: &Client, id: &str) -> anyhow::Result<bool> {
+    let mut shown = None;
+    loop {
+        let spool = Spool::ask(client, id).await?;
+        match (&spool, &shown) {
+            (Spool::Empty, _) => return Ok(shown.is_some()),
+            (Spool::Down, None) => {
+                eprintln!(
+                    "{id} does not answer. If it has listeners, any records in the spool on its disk are given up with that disk"
+                );
+                return Ok(false);
+            }
+            (Spool::Unheard, None) => {
+                eprintln!(
+                    "{id} has not reported its spool. If it has listeners, keep it and its disk until its \
+                     shardcount_listener_spool_files is 0"
+                );
+                return Ok(false);
+            }
+            (_, Some(shown)) if *shown == spool => {}
+            (Spool::Behind(tables), _) => eprintln!(
+                "{id} has the only copy of records for {} in its spool. Move its senders elsewhere, and see its log for \
+                 why it cannot append: a table that is missing must be created. To give the records up, stop {id} and \
+                 run this command again",
+                Vec::from_iter(tables.iter().map(String::as_str)).join(", ")
+            ),
+            (Spool::Down | Spool::Unheard, Some(_)) => eprintln!(
+                "{id} had records in its spool, and is not known to have stored them. Start it if it is down. \
+                 To go on without knowing, run this command again"
+            ),
+        }
+        shown = Some(spool);
+        tokio::time::sleep(SPOOL_POLL).await;
+    }
+}
+
 async fn send(client: &Client, id: &str, action: &str) -> Result<Value, Failure> {
     client.post(&format!("/v1/peers/{id}/{action}")).await
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn only_a_peers_own_report_tells_of_its_spool() {
+        let status = json!({
+            "peers": {"down": ["p1", "p2"]},
+            "listeners": {"behind": [{"peer": "p4", "table": "flows"}], "unheard": 2, "unheard_peers": ["p1", "p3"]},
+        });
+        let behind = Spool::Behind(["flows".into()].into());
+        let spools = ["p1", "p3", "p4", "p5"].map(|id| Spool::of(id, &status));
+        assert_eq!(spools, [Spool::Down, Spool::Unheard, behind, Spool::Empty]);
+        assert_eq!(Spool::of("p5", &json!({"peers": {"down": []}})), Spool::Unheard);
+    }
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::ensure;
-use client::Policy;
+use anyhow::{anyhow, ensure};
+use client::{Failure, Policy};
 use peer::Whereabouts;
 use serde::Deserialize;
 use serde_json::Value;
@@ -15,6 +15,9 @@ use crate::zones::{why_needed, without_a_zone, zones_in};
 pub const BRIEF: Policy = Policy { retry_for: Duration::from_secs(3), ..Policy::RELAXED };
 /// Of a list of peers or machines, in a message.
 pub const MOST_NAMED: usize = 10;
+/// A peer cannot tell a new cluster from one whose other peers are away.
+const NO_CATALOG: &str = "this peer cannot reach the catalog. Start the other peers. \
+    Only if the cluster is new, then run `shardcount found --config FILE` with p0's file, on p0's machine";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -28,7 +31,10 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let status = block_on(async {
         let client = args.connect.client()?.with(BRIEF);
-        anyhow::Ok(client.status().await?)
+        client.status().await.map_err(|failure| match &failure {
+            Failure::Refused { code, .. } if code == "no_quorum" => anyhow!("{code}: {NO_CATALOG}"),
+            _ => failure.into(),
+        })
     })?;
     if args.json {
         println!("{status:#}");
@@ -142,6 +148,7 @@ fn describe(status: &Value) {
             entry["rows"]
         );
     }
+    describe_texts(&status["texts"]);
     for (key, what) in [
         (
             "cells_searching",
@@ -165,6 +172,22 @@ fn describe(status: &Value) {
     for rollup in status["rollups"]["outdated"].as_array().into_iter().flatten().filter_map(Value::as_str) {
         println!("rollups   {rollup} serves fewer queries since an upgrade: drop it and create it again");
     }
+    let behind = status["listeners"]["behind"].as_array().map_or(&[][..], Vec::as_slice);
+    for listener in behind.iter().take(MOST_NAMED) {
+        let text = |value: &Value| printable(value.as_str().unwrap_or_default());
+        let senders =
+            Vec::from_iter(listener["senders"].as_array().into_iter().flatten().map(text)).join(", ");
+        let (peer, table, records) =
+            (text(&listener["peer"]), text(&listener["table"]), &listener["records"]);
+        println!("listeners {peer} is behind: {records} records for {table} wait there, from {senders}");
+    }
+    if let more @ 1.. = behind.len().saturating_sub(MOST_NAMED) {
+        println!("listeners {more} more are behind: see --json");
+    }
+    for table in status["outliving_companions"].as_array().into_iter().flatten().filter_map(Value::as_str) {
+        let table = printable(table);
+        println!("tables    {table} outlives its table of flows: give it the same retention, or drop it");
+    }
     match status["expiry_held"].as_str() {
         Some("clocks") => println!(
             "expiry    held, since the clocks have jumped by {} seconds or all peers were off: check the clocks, and run RESUME EXPIRY",
@@ -183,6 +206,20 @@ fn describe(status: &Value) {
     for table in status["retentions_held"].as_array().into_iter().flatten().filter_map(Value::as_str) {
         println!(
             "          the retention of {table} may have been longer before the recovery: set it again, or confirm it with RESUME EXPIRY"
+        );
+    }
+}
+
+fn describe_texts(texts: &Value) {
+    let [count, bytes, most] = ["count", "bytes", "most_bytes"].map(|key| texts[key].as_u64().unwrap_or(0));
+    if count > 0 {
+        println!("trash     {count} texts of views and rollups, kept until a PURGE: SHOW TEXTS lists them");
+    }
+    if texts["crowded"] == true {
+        println!(
+            "          they take {} of {} MiB, and then undated drops and replacements are refused: run PURGE TEXTS",
+            bytes >> 20,
+            most >> 20
         );
     }
 }

@@ -1,4 +1,4 @@
-//! What a peer does on SIGTERM or Ctrl-C: it hands over its duties, commits what its listeners hold, and answers the requests that
+//! What a peer does on SIGTERM or Ctrl-C: it hands over its duties, commits or spools what its listeners hold, and answers the requests that
 //! have begun.
 //!
 //! Whatever was acknowledged is on disk already. So for the rest every stop is a crash, and recovery is exercised by every start.
@@ -13,8 +13,11 @@ use tokio_util::sync::CancellationToken;
 
 /// Peers with listeners that are stopped together need each other for their last appends.
 const SERVE_OTHERS_STOPPING: Duration = Duration::from_secs(2);
+/// Listeners that are still behind after this long leave their records to the next run.
+const CATCH_UP_LIMIT: Duration = Duration::from_secs(12);
 /// A new voter must first copy the catalog.
 const HAND_OVER_LIMIT: Duration = collector::STOP_LIMIT;
+const LAST_WRITES_LIMIT: Duration = Duration::from_secs(2);
 const REQUESTS_LIMIT: Duration = Duration::from_secs(30);
 pub const STOP_LIMIT: Duration = HAND_OVER_LIMIT.saturating_add(REQUESTS_LIMIT);
 
@@ -46,28 +49,47 @@ pub struct Ports {
 pub async fn stop_in_order(mut signals: StopSignals, peer: Peer, listeners: Option<Listeners>, ports: Ports) {
     signals.next().await;
     tracing::info!("stopping, once its duties are handed over and its work is done");
-    let mut is_committed = false;
     let stop = async {
         let hand_over = async {
             // First, since a cell may need this peer for the appends, and gives it none once it is marked as stopping.
-            if let Some(listeners) = &listeners {
+            // Listeners that are behind keep their ports open instead, since a peer that is cut off waits here in vain.
+            if let Some(listeners) = &listeners
+                && timeout(CATCH_UP_LIMIT, listeners.catch_up()).await.is_ok()
+            {
                 tokio::join!(listeners.stop(), sleep(SERVE_OTHERS_STOPPING));
             }
-            is_committed = true;
             peer.hand_over_duties().await;
         };
         _ = timeout(HAND_OVER_LIMIT, hand_over).await;
         ports.close.cancel();
-        _ = timeout(REQUESTS_LIMIT, ports.drained.cancelled()).await;
+        let spool = async {
+            if let Some(listeners) = &listeners {
+                // Ports that were closed before have had their time.
+                let limit = if listeners.is_closed() { LAST_WRITES_LIMIT } else { collector::STOP_LIMIT };
+                _ = timeout(limit, listeners.stop_and_spool()).await;
+            }
+        };
+        _ = tokio::join!(timeout(REQUESTS_LIMIT, ports.drained.cancelled()), spool);
     };
     tokio::select! {
         () = stop => {}
         () = signals.next() => {}
     }
-    let (records, has_left_unread) = listeners.map_or((0, false), |it| (it.queued(), it.has_left_unread()));
-    if !is_committed && records > 0 {
-        tracing::error!(records, "the listeners' last records were not committed, and may be lost");
+    let Some(listeners) = listeners else { std::process::exit(0) };
+    if let records @ 1.. = listeners.queued() {
+        tracing::error!(
+            records,
+            "the listeners' last records were neither committed nor spooled, and may be lost"
+        );
         std::process::exit(1)
     }
-    std::process::exit(has_left_unread.into())
+    if let records @ 1.. = listeners.spooled() {
+        tracing::warn!(
+            records,
+            "records wait in the listeners' spool until this peer runs again; keep its disk"
+        );
+    }
+    // Whoever erases a disk after a stop goes by this status.
+    let is_clean = listeners.have_committed_all() && listeners.spooled() == 0 && !listeners.has_left_unread();
+    std::process::exit((!is_clean).into())
 }

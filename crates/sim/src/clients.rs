@@ -177,6 +177,9 @@ impl World {
             };
             // No task here has enough rows to screen them of its own accord.
             let routing = query::Options { screen: routing.no_rollups.then_some(true), ..routing };
+            // Nor is any reply large enough to be parked.
+            let fetch_divisor = NonZeroU16::new(1 << 12).filter(|_| self.now() % 4 == 1);
+            let routing = query::Options { fetch_divisor, ..routing };
             let snapshot = self.dice.one_in(5).then(|| self.old_snapshot()).flatten();
             let mut ask = Ask { question: Question::draw(&self.dice, self.now()), snapshot, routing };
             if self.has_drops.get() && self.dice.one_in(3) {
@@ -194,7 +197,7 @@ impl World {
         {
             self.sleep(wait).await;
             self.execute(self.any_peer(), table::DROP_ROLLUP).await;
-            self.execute(self.any_peer(), table::DDL[1]).await;
+            self.execute(self.any_peer(), self.create_rollup()).await;
         }
     }
 

@@ -67,6 +67,10 @@ pub struct History {
     pub remade: Vec<crate::trash::Remade>,
     /// Rows that a script of `--deletions` found gone.
     pub not_spared: Option<String>,
+    /// See [`crate::mirrors`].
+    pub not_mirrored: Option<String>,
+    /// See [`crate::passed_over`].
+    pub wrongly_passed_over: Option<String>,
     /// See [`crate::restores`].
     pub not_restored: Option<String>,
     /// The snapshots that an operator's `recover` gave up.

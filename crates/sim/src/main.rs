@@ -15,7 +15,9 @@ mod dice;
 mod disk;
 mod history;
 mod log;
+mod mirrors;
 mod nemesis;
+mod passed_over;
 mod process;
 mod promises;
 mod restores;
@@ -103,11 +105,16 @@ struct Mode {
     /// Instead, go back to backups with `restore`, and leave some peers out.
     #[arg(long, conflicts_with_all = ["large", "alter", "trash", "writers", "give_up", "zones", "deletions", "days"])]
     restores: bool,
+    // Off by default, since it needs a large cluster, and leaves out the scripts that count on knowing the voters. Turn it on after a
+    // change to the choice of voters, or to how they come and go. See journal/votes-in-turn.md.
+    /// Hand a vote on every second or two, all through the faults.
+    #[arg(long, conflicts_with_all = ["give_up", "zones", "deletions", "restores", "days"])]
+    turns: bool,
 }
 
 impl Mode {
     fn flags(self) -> impl Iterator<Item = &'static str> {
-        let Mode { large, alter, trash, writers, give_up, zones, deletions, restores } = self;
+        let Mode { large, alter, trash, writers, give_up, zones, deletions, restores, turns } = self;
         let flags = [
             (large, "--large"),
             (alter, "--alter"),
@@ -117,6 +124,7 @@ impl Mode {
             (zones, "--zones"),
             (deletions, "--deletions"),
             (restores, "--restores"),
+            (turns, "--turns"),
         ];
         flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag))
     }

@@ -10,7 +10,7 @@ use crate::{trash, writers};
 
 type Checker = fn(&History) -> Option<String>;
 
-pub const PROMISES: [(&str, Checker); 29] = [
+pub const PROMISES: [(&str, Checker); 31] = [
     ("durable", durable),
     ("exact", exact),
     ("bounded", bounded),
@@ -35,6 +35,8 @@ pub const PROMISES: [(&str, Checker); 29] = [
     ("fenced", writers::fenced),
     ("restored", |history| history.not_restored.clone()),
     ("given-up", |history| history.answered_when_given_up.clone()),
+    ("mirrored", |history| history.not_mirrored.clone()),
+    ("rolled-up", |history| history.wrongly_passed_over.clone()),
     ("errors", errors),
     ("available", available),
     ("unnoticed", crate::zones::unnoticed),

@@ -42,14 +42,19 @@ impl World {
                 self.heal(&nemesis).await?;
             }
             let mut given_up = Vec::new();
-            if self.dice.one_in(RECOVERS) {
+            if self.dice.one_in(RECOVERS) && !self.takes_turns {
                 given_up = self.lose_and_recover(&nemesis).await?;
             }
             if self.dice.one_in(6) {
                 self.go_on_without_voters(&nemesis).await?;
             }
-            if self.dice.one_in(8) {
+            if self.dice.one_in(8) && !self.takes_turns {
                 self.play_on_old_logs(&nemesis).await?;
+            }
+            self.check_mirrors().await;
+            self.check_passed_over().await;
+            if self.takes_turns {
+                self.await_a_turn().await?;
             }
             let replaced = self.replace(&nemesis).await?;
             nemesis.destroy(&self.dice.some(PARITY as u64, self.running()));
@@ -99,7 +104,7 @@ impl World {
             self.start(peer);
         };
         join_all(self.peers().map(start)).await;
-        for ddl in DDL {
+        for ddl in [DDL[0], self.create_rollup()] {
             self.eventually(ddl, async || self.execute(self.any_peer(), ddl).await.then_some(())).await?;
         }
         Ok(())
@@ -125,6 +130,13 @@ impl World {
             (peers && stripes && catalog).then_some(status)
         };
         self.eventually(&format!("all peers are up, and all stripes rolled up and {how}"), settled).await
+    }
+
+    /// No fault may have ended the turns.
+    async fn await_a_turn(&self) -> Result<(), String> {
+        let voters = async || Some(self.status(self.any_running()).await?.catalog.voters);
+        let before = self.eventually("the voters are known", voters).await?;
+        self.eventually("a vote is handed on", async || (voters().await? != before).then_some(())).await
     }
 
     pub async fn answer(

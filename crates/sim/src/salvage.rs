@@ -12,8 +12,6 @@ use crate::world::{Millis, World};
 
 /// The census comes first, and says which batches the others must count.
 const SHAPES: [Shape; 5] = [Shape::Census, Shape::Totals, Shape::Hours, Shape::Filtered, Shape::Median];
-/// By then some peer has synced a receipt of an acknowledged append.
-const RECEIPTS_ARE_SYNCED: Millis = 2500;
 
 /// What the clients and the operator know of the entries that were lost.
 #[derive(Default)]
@@ -112,7 +110,7 @@ impl World {
     }
 }
 
-/// The given-up rows have no append that surely never committed. Of the acknowledged ones, only the last before a power cut are uncertain.
+/// The given-up rows have no append that surely never committed. No acknowledged append is only among the uncertain ones.
 pub fn receipted(history: &History) -> Option<String> {
     let (tables, end) = (history.restored.as_ref()?, &history.lost_end);
     let is_in =
@@ -127,11 +125,11 @@ pub fn receipted(history: &History) -> Option<String> {
     {
         return Some(format!("batch {batch} is among the given-up rows, and was never committed"));
     }
-    let mut receipted = end.acknowledged.iter().filter(|(_, at)| at + RECEIPTS_ARE_SYNCED < end.power_cut);
-    let (batch, at) = receipted.find(|&&(batch, _)| is_in(true, batch) && !is_in(false, batch))?;
+    let (batch, at) =
+        end.acknowledged.iter().find(|&&(batch, _)| is_in(true, batch) && !is_in(false, batch))?;
     Some(format!(
-        "batch {batch} is uncertain, and was acknowledged {} ms before the power was cut",
-        end.power_cut - at
+        "batch {batch} is uncertain, and was acknowledged at {at} ms. The power was cut at {} ms",
+        end.power_cut
     ))
 }
 

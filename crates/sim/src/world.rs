@@ -50,6 +50,9 @@ pub struct World {
     pub trash_period: Option<Millis>,
     /// See [`crate::writers`].
     pub has_writers: bool,
+    pub takes_turns: bool,
+    /// See [`crate::passed_over`].
+    pub has_garbage: bool,
     /// Whether the column has been added.
     pub has_drops: Cell<bool>,
     sites: Vec<RefCell<Site>>,
@@ -72,6 +75,7 @@ pub fn settings(dice: &Dice, peers: u32) -> Settings {
     Settings {
         catalog,
         grace_ms: dice.pick(&[3000, 3000, 8000]),
+        zone_grace_ms: 10_000,
         stripe_age_ms: dice.pick(&[3000, 10_000]),
         linger_ms: dice.pick(&[0, 500, 5000]),
         scrub_ms: SCRUB,
@@ -90,15 +94,19 @@ pub struct Design {
 }
 
 impl World {
-    pub fn new(seed: u64, Mode { large, alter, trash, writers, give_up, .. }: Mode) -> World {
+    pub fn new(seed: u64, Mode { large, alter, trash, writers, give_up, turns, .. }: Mode) -> World {
         let dice = Dice::new(seed);
         // Thirty make two cells, and so queries with relays.
         let peers = dice.pick(&[14, 14, 14, 15, 15, 16, 16, 17, 18, 18, 18, 30]);
         // Only a cluster of several cells has feeders.
-        let peers = if large || give_up { 30 } else { peers };
+        let peers = if large || give_up || turns { 30 } else { peers };
         let mut settings = settings(&dice, peers);
         // Most seeds fold each stripe at once. The others keep a few loose, or all.
         settings.loose_stripes = [0, 0, 4, 0, 0, u32::MAX][seed as usize % 6];
+        settings.mirrors = [1, 2, 1, 2, 0][seed as usize % 5];
+        if turns {
+            settings.vote_turn_ms = dice.pick(&[10_000, 26_000]);
+        }
         let clocks = (alter || trash).then(|| {
             settings.expiry_delay_ms = dice.pick(&[0, 0, 3000]);
             settings.trash_ms = if trash { dice.pick(&[4000, 12_000]) } else { settings.expiry_delay_ms };
@@ -109,7 +117,13 @@ impl World {
             (settings.expiry_delay_ms, settings.trash_ms) = (0, dice.pick(&[0, 4000]));
         }
         let world = World::of(seed, dice, Design { peers, newcomers: PARITY as u32, settings, clocks });
-        World { trash_period: trash.then_some(settings.trash_ms), has_writers: writers, ..world }
+        World {
+            trash_period: trash.then_some(settings.trash_ms),
+            has_writers: writers,
+            takes_turns: turns,
+            has_garbage: seed % 4 == 3,
+            ..world
+        }
     }
 
     pub fn of(seed: u64, dice: Dice, Design { peers, newcomers, settings, clocks }: Design) -> World {
@@ -148,6 +162,8 @@ impl World {
             clocks,
             trash_period: None,
             has_writers: false,
+            takes_turns: false,
+            has_garbage: false,
             has_drops,
             sites,
             enrolled: Cell::new(peers),

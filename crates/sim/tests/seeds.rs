@@ -70,6 +70,11 @@ fn a_restore_keeps_the_backups_rows_whoever_is_left_out() {
 }
 
 #[test]
+fn every_promise_holds_while_votes_are_handed_on() {
+    simulate(0, 12, &["--turns"]);
+}
+
+#[test]
 fn voters_that_are_given_up_alive_answer_nothing() {
     simulate(0, 16, &["--give-up"]);
 }

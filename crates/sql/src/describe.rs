@@ -11,7 +11,7 @@ use expr::{Arithmetic, Comparison, Expr, Literal, Node, Op, ValueType};
 use itertools::Itertools;
 use layout::{HOUR, MINUTE, Table};
 
-use crate::above::Series;
+use crate::above::{Gaps, Series};
 use crate::gather::{Gather, Leaf};
 use crate::system::identifier;
 
@@ -42,6 +42,7 @@ fn operator(plan: &LogicalPlan, depth: usize, notes: Notes, text: &mut String) {
         LogicalPlan::Join(join) => Some(format!("{} join", join.join_type)),
         LogicalPlan::Union(_) => Some("Union".into()),
         LogicalPlan::Distinct(_) => Some("Distinct".into()),
+        _ if Gaps::of(plan).is_some() => Some("Fill the gaps".into()),
         _ if Series::is(plan) => Some("Series".into()),
         _ => Some("Constant rows".to_owned()),
     };

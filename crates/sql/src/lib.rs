@@ -46,4 +46,4 @@ pub use run::Query;
 pub use session::{Description, POSTGRES_VERSION, Parameter, Session, Value};
 pub use store::{Store, Target};
 pub use syntax::{InTrash, TrashOrder};
-pub use write::{write_census, write_rollup, write_table, write_view};
+pub use write::{write_census, write_ended_view, write_rollup, write_table, write_view};

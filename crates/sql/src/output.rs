@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use aggregate::{Bound, Scatter};
-use arrow::array::{ArrayRef, RecordBatch, StringArray};
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray};
 use arrow::compute::{CastOptions, cast_with_options};
 use arrow::datatypes::{DataType, Field, Schema};
 use datafusion::common::DFSchema;
@@ -51,6 +51,25 @@ impl Output {
     /// The answer to `SHOW CREATE TABLE`.
     pub fn statements(statements: &[String]) -> Self {
         Self::texts("statement", statements.iter().map(String::as_str).collect())
+    }
+
+    /// The answer to `SHOW TEXTS`.
+    pub fn ended_texts(rows: Vec<(String, i64, i64, String)>) -> Self {
+        let (names, ends, more, statements): (Vec<_>, Vec<_>, Vec<_>, Vec<_>) = rows.into_iter().collect();
+        let columns: [(_, _, ArrayRef); 4] = [
+            ("name", "VARCHAR", Arc::new(StringArray::from(names))),
+            ("ended", "BIGINT", Arc::new(Int64Array::from(ends))),
+            ("more", "BIGINT", Arc::new(Int64Array::from(more))),
+            ("statement", "VARCHAR", Arc::new(StringArray::from(statements))),
+        ];
+        let batch =
+            RecordBatch::try_from_iter(columns.iter().map(|(name, _, values)| (name, values.clone())));
+        Self {
+            columns: columns
+                .map(|(name, ty, _)| OutputColumn { name: name.into(), ty: ty.into(), bound: None })
+                .into(),
+            batches: vec![batch.expect("the columns have one length")],
+        }
     }
 
     fn texts(name: &str, texts: Vec<&str>) -> Self {

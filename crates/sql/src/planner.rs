@@ -114,6 +114,11 @@ pub enum Statement {
     },
     /// Of the table or view with this name.
     ShowCreate(String),
+    /// Those in the trash, of one name or of all.
+    ShowTexts {
+        name: Option<String>,
+        offset: u64,
+    },
     Store(crate::Store),
     Query(Query),
     Explain {
@@ -263,11 +268,13 @@ impl Planner {
         now: Option<SystemTime>,
     ) -> Result<Description, SqlError> {
         let (parsed, arrays) = parse(text, tables, session)?;
-        if let Parsed::Ddl(Statement::ShowCreate(_)) = parsed {
-            return Ok(Description {
-                columns: Some(Output::statements(&[]).columns),
-                ..Description::default()
-            });
+        let shown = match parsed {
+            Parsed::Ddl(Statement::ShowCreate(_)) => Some(Output::statements(&[])),
+            Parsed::Ddl(Statement::ShowTexts { .. }) => Some(Output::ended_texts(Vec::new())),
+            _ => None,
+        };
+        if let Some(shown) = shown {
+            return Ok(Description { columns: Some(shown.columns), ..Description::default() });
         }
         let is_explained = matches!(parsed, Parsed::Explain { .. });
         let filling = if let Parsed::Store { into, .. } = &parsed { into.types(tables) } else { Vec::new() };

@@ -55,16 +55,33 @@ fn period(period: Duration) -> String {
     format!("{count} {unit}{}", if count == 1 { "" } else { "s" })
 }
 
-/// It names its time zone unless both that and the session's are UTC.
 pub fn write_view(view: &SqlView, tables: &dyn Tables, session: &Session) -> Result<String, SqlError> {
-    let elsewhere = (!StatementZone::new(session.time_zone()).is_utc()).then_some("UTC");
-    let zone = split_zone(&view.query).0.or(elsewhere);
-    let option = zone.map(|zone| format!(" WITH (time_zone = '{zone}')")).unwrap_or_default();
     let query = Listed::new(tables).text_of(view)?;
-    let columns = view.columns.iter().map(|(name, _)| identifier(name)).format(", ");
+    let columns = view.columns.iter().map(|(name, _)| name);
+    Ok(create_view(&view.name, columns, split_zone(&view.query).0, &query, session))
+}
+
+/// With its query as it was written. What it read may be gone.
+pub fn write_ended_view(name: &str, columns: &[String], stored: &str, session: &Session) -> String {
+    let (zone, query) = split_zone(stored);
+    create_view(name, columns.iter(), zone, query, session)
+}
+
+/// It names its time zone unless both that and the session's are UTC.
+fn create_view<'a>(
+    name: &str,
+    columns: impl Iterator<Item = &'a String>,
+    zone: Option<&str>,
+    query: &str,
+    session: &Session,
+) -> String {
+    let elsewhere = (!StatementZone::new(session.time_zone()).is_utc()).then_some("UTC");
+    let zone = zone.or(elsewhere);
+    let option = zone.map(|zone| format!(" WITH (time_zone = '{zone}')")).unwrap_or_default();
+    let columns = columns.map(|name| identifier(name)).format(", ");
     // The query may end in a comment.
     let end = if query.lines().last().is_some_and(|line| line.contains("--")) { "\n;" } else { ";" };
-    Ok(format!("CREATE VIEW {} ({columns}){option} AS {query}{end}", identifier(&view.name)))
+    format!("CREATE VIEW {} ({columns}){option} AS {query}{end}", identifier(name))
 }
 
 /// A `CREATE ROLLUP` statement. Not every expression can be written back as SQL, so plan it before you trust it.

@@ -20,9 +20,10 @@ use crate::strays::Strays;
 const FILES: u64 = 2048;
 /// Enough for a year of a table that has next to no rows in each stripe.
 const COPY_BYTES: u64 = 40 << 20;
-/// A long query visits every directory, so once they do not all fit, most are read and unpacked anew each time.
+/// A long query visits every directory, so once they do not all fit, most are read anew each time.
 const DIRECTORY_BYTES: u64 = 128 << 20;
-const JOINED_BYTES: u64 = 32 << 20;
+/// A large stripe of each of two tables, and the two before them while those wait to be sealed.
+const JOINED_BYTES: u64 = 96 << 20;
 /// Enough for a column of a week's 11 million lines, even if no stripe repeats a value.
 const PRESENCE_BYTES: u64 = 16 << 20;
 /// Enough for a dozen columns of a week's late rows, if those are one in a hundred.
@@ -59,6 +60,13 @@ impl<T> Bounded<T> {
 
     pub fn keep(&self, generation: Generation, value: &Arc<T>, weight: usize) {
         self.0.insert(generation, (value.clone(), weight));
+    }
+
+    /// Adds to the weight of a value, if it is still here. That does not count as a use.
+    pub fn grow(&self, generation: Generation, by: usize) {
+        if let Some((value, weight)) = self.0.peek(&generation) {
+            _ = self.0.replace(generation, (value, weight + by), true);
+        }
     }
 }
 

@@ -5,12 +5,13 @@ use std::sync::{Arc, OnceLock};
 
 use format::Undecodable;
 use host::Priority;
-use layout::{ColumnId, Digest, Directory, Lane, Part, Slot, StripeId, StripeName, Symbols, WIDTH};
+use layout::{ColumnId, Digest, Directory, Lane, Part, Slice, Slot, StripeId, StripeName, Symbols, WIDTH};
 use pack::{Packed, Presence, Selection};
 use parking_lot::Mutex;
 
 use crate::caches::Caches;
 use crate::index::{Generation, Held};
+use crate::mirrors;
 use crate::open::{Extent, Joined, Open};
 use crate::publish::FileName;
 use crate::remains::Remains;
@@ -22,6 +23,10 @@ type Result<T> = std::result::Result<T, FragmentError>;
 
 /// A survey costs several scans, and in a full cache may be gone before it is used. Only one in so many is made then.
 const CROWDED_SURVEYS: u64 = 32;
+/// With more strings than one in so many lines, nearly every block is needed.
+const FEW_STRINGS: usize = 1024;
+/// So many small pieces take a few milliseconds.
+const JOINED_IN_A_TURN: usize = 512;
 
 /// One slot's share of the appends that a [`StripeName`] names. Its reads block.
 #[derive(Clone)]
@@ -30,6 +35,22 @@ pub struct Fragment {
     name: StripeName,
     extent: Extent,
     source: Source,
+    /// If it is a [mirror](Fragment::mirror), the one column that it has, and that column's file.
+    mirror: Option<(ColumnId, mirrors::Key)>,
+}
+
+/// Where the lanes of a sealed fragment are: in its own file, or in that of one of its mirrors.
+#[derive(Clone, Copy)]
+pub(crate) struct LaneFile<'a> {
+    pub sealed: &'a Sealed,
+    mirror: Option<&'a mirrors::Key>,
+}
+
+impl LaneFile<'_> {
+    /// Its key in the caches.
+    pub fn generation(self) -> Generation {
+        self.mirror.map_or(self.sealed.generation, |key| key.2)
+    }
 }
 
 #[derive(Clone)]
@@ -50,7 +71,7 @@ impl Fragment {
             }
             Held::Condemned(..) => return Err(FragmentError::Missing),
         };
-        Ok(Fragment { shared: shared.clone(), name: *name, extent, source })
+        Ok(Fragment { shared: shared.clone(), name: *name, extent, source, mirror: None })
     }
 
     pub(crate) fn of_remains(shared: &Arc<Shared>, name: StripeName, remains: Remains) -> Fragment {
@@ -59,7 +80,33 @@ impl Fragment {
             name,
             extent: remains.extent,
             source: Source::Scrap(Arc::new(remains)),
+            mirror: None,
         }
+    }
+
+    /// The same, but with the lanes that the holder of `slice` has of `column`, and no others. `None` unless those are kept
+    /// beside this very fragment. It never blocks.
+    pub fn mirror(&self, slice: Slice, column: ColumnId) -> Option<Fragment> {
+        let Source::Sealed(sealed) = &self.source else { return None };
+        let index = self.shared.index.lock();
+        let mut parts = index.mirrors.of(self.name.id, slice);
+        let (key, _) =
+            parts.find(|(_, it)| it.fragment == sealed.generation && it.columns.contains(&column))?;
+        Some(Fragment { mirror: Some((column, *key)), ..self.clone() })
+    }
+
+    /// If it is sealed, and named whole.
+    pub(crate) fn whole_generation(&self) -> Option<Generation> {
+        let Source::Sealed(sealed) = &self.source else { return None };
+        self.name.is_all_of(&sealed.name).then_some(sealed.generation)
+    }
+
+    fn file_of<'a>(&'a self, sealed: &'a Sealed, lanes: &[Lane]) -> LaneFile<'a> {
+        let mirror = self.mirror.as_ref().map(|(column, key)| {
+            assert!(lanes.iter().all(|lane| lane.column == *column), "a mirror has no other columns");
+            key
+        });
+        LaneFile { sealed, mirror }
     }
 
     /// If it is sealed, all of it, so that it can be copied. That is more than the catalog names if it was sealed
@@ -111,11 +158,13 @@ impl Fragment {
     pub fn lane(&self, lane: Lane) -> Result<Packed> {
         match &self.source {
             Source::Open(open, kept) => self.joined(open, kept, |joined| joined.lane(lane, self.zones())),
-            Source::Sealed(sealed) => match self.shared.read(sealed, |file| file.lane(lane, None))? {
-                Some(symbols) => Ok(symbols),
-                None if lane.part == Part::High => Ok(Packed::zeros(self.directory()?.lane_len(lane))),
-                None => Ok(Packed::zeros(sealed.extent.lines)),
-            },
+            Source::Sealed(sealed) => {
+                match self.shared.read_lanes(self.file_of(sealed, &[lane]), |file| file.lane(lane, None))? {
+                    Some(symbols) => Ok(symbols),
+                    None if lane.part == Part::High => Ok(Packed::zeros(self.directory()?.lane_len(lane))),
+                    None => Ok(Packed::zeros(sealed.extent.lines)),
+                }
+            }
             Source::Scrap(remains) => remains.lane(lane),
         }
     }
@@ -130,17 +179,31 @@ impl Fragment {
     pub fn excerpts(&self, lanes: &[Lane], lines: &Selection) -> Result<Vec<Packed>> {
         match &self.source {
             Source::Open(..) | Source::Scrap(_) => lanes.iter().map(|&lane| self.lane(lane)).collect(),
-            Source::Sealed(sealed) => self.shared.excerpts(sealed, lanes, lines),
+            Source::Sealed(sealed) => self.shared.excerpts(self.file_of(sealed, lanes), lanes, lines),
         }
     }
 
     /// Enough of a column to read the values of `lines`. `has_heap` is the directory's word.
     pub fn symbols_of(&self, column: ColumnId, lines: &Selection, has_heap: bool) -> Result<Symbols> {
-        // A string's bytes are found from the tags before it, and are not one symbol a line.
-        if has_heap {
-            return self.symbols(column);
+        if !has_heap {
+            return Ok(Symbols::new(
+                self.excerpts(&Lane::of(column), lines)?.try_into().expect("there are three"),
+            ));
         }
-        Ok(Symbols::new(self.excerpts(&Lane::of(column), lines)?.try_into().expect("there are three")))
+        // A string's bytes are found from the tags before it, and are not one symbol a line.
+        if let Source::Sealed(sealed) = &self.source
+            && lines.count() <= self.lines() / FEW_STRINGS
+            && let Ok([tags, words]) = self.directory()?.heap_reach(column, lines)
+            && let symbols = self.tags_of(column, &tags)?
+            && let Ok(needs_heap) = symbols.needs_heap(lines)
+        {
+            let heap = Lane { column, part: Part::High };
+            let read =
+                || self.shared.read_lanes(self.file_of(sealed, &[heap]), |it| it.lane(heap, Some(&words)));
+            let high = needs_heap.then(read).transpose()?.flatten().unwrap_or_default();
+            return Ok(Symbols { high, ..symbols });
+        }
+        self.symbols(column)
     }
 
     /// Enough of a `VARCHAR` column to read the tags of `lines`, but not their bytes.
@@ -153,23 +216,23 @@ impl Fragment {
     /// Which symbols the lane surely lacks, if it has been surveyed.
     pub fn presence(&self, lane: Lane) -> Option<Arc<Presence>> {
         let Source::Sealed(sealed) = &self.source else { return None };
-        let known = self.shared.caches.presences.get(sealed.generation)?;
+        let known = self.shared.caches.presences.get(self.file_of(sealed, &[lane]).generation())?;
         known.iter().find(|(known, _)| *known == lane).map(|(_, presence)| presence.clone())
     }
 
     /// Notes which symbols a sealed lane has, for [`Fragment::presence`]. The note is never stored.
     pub fn survey(&self, lane: Lane) -> Result<()> {
         let Source::Sealed(sealed) = &self.source else { return Ok(()) };
-        let cache = &self.shared.caches.presences;
+        let (cache, generation) = (&self.shared.caches.presences, self.file_of(sealed, &[lane]).generation());
         if cache.is_crowded() && !self.shared.host.random().is_multiple_of(CROWDED_SURVEYS) {
             return Ok(());
         }
         let presence = Arc::new(Presence::of(&self.lane(lane)?));
-        let mut known = cache.get(sealed.generation).map_or_else(Vec::new, Arc::unwrap_or_clone);
+        let mut known = cache.get(generation).map_or_else(Vec::new, Arc::unwrap_or_clone);
         known.retain(|(known, _)| *known != lane);
         known.push((lane, presence));
         let bytes = known.iter().map(|(_, presence)| presence.byte_len() + 128).sum();
-        cache.keep(sealed.generation, &Arc::new(known), bytes);
+        cache.keep(generation, &Arc::new(known), bytes);
         Ok(())
     }
 
@@ -192,16 +255,46 @@ impl Fragment {
     /// All of it, to be sealed here or installed elsewhere. A sealed stripe must be named whole.
     pub fn whole(&self) -> Result<Whole> {
         let manifest = self.manifest()?;
+        let lanes = self.clone().into_lanes()?.collect::<Result<_>>()?;
+        Ok(Whole { manifest, slot: self.slot(), directory: Arc::unwrap_or_clone(self.directory()?), lanes })
+    }
+
+    /// Those that may not be all zeros, in order. Each is read only when its turn comes.
+    pub(crate) fn into_lanes(self) -> Result<impl Iterator<Item = Result<(Lane, Packed)>>> {
         let lanes = match &self.source {
-            Source::Open(open, kept) => {
-                let lanes = self.joined(open, kept, |joined| joined.lanes())?.into_iter();
-                let compressed = |lane| Ok((lane, Packed::compress(&self.lane(lane)?.to_vec())));
-                lanes.map(compressed).collect::<Result<_>>()?
-            }
-            Source::Sealed(sealed) => self.shared.read(sealed, SealedFile::lanes)?,
+            Source::Open(open, kept) => self.joined(open, kept, |joined| joined.lanes())?,
+            Source::Sealed(sealed) => self.shared.read(sealed, |file| Ok(file.lanes()))?,
             Source::Scrap(_) => return Err(FragmentError::Stale),
         };
-        Ok(Whole { manifest, slot: self.slot(), directory: Arc::unwrap_or_clone(self.directory()?), lanes })
+        let read = move |lane| match &self.source {
+            Source::Open(open, kept) => self.joined(open, kept, |joined| joined.copy(lane, self.zones())),
+            Source::Sealed(_) | Source::Scrap(_) => self.lane(lane),
+        };
+        Ok(lanes.into_iter().map(move |lane| Ok((lane, read(lane)?))))
+    }
+
+    /// The bytes of its pieces in the log. Joined, they take about as many or fewer.
+    pub(crate) fn logged_bytes(&self) -> usize {
+        let Source::Open(open, _) = &self.source else { return 0 };
+        open.records().iter().map(|record| record.byte_len()).sum()
+    }
+
+    /// Joins the named pieces a few at a time, so that queries get their turns meanwhile.
+    pub(crate) async fn join_in_turns(&self) -> Result<()> {
+        let (named, mut count) = (self.name.appends as usize, 0);
+        while count < named {
+            let fragment = self.clone();
+            let turn = move || match &fragment.source {
+                Source::Open(open, kept) => {
+                    let until = |joined: usize| named.min(joined + JOINED_IN_A_TURN);
+                    fragment.joined_until(open, kept, until, |joined| joined.appends())
+                }
+                Source::Sealed(_) | Source::Scrap(_) => Ok(named),
+            };
+            // Not in the background, since a query that comes meanwhile waits for it.
+            count = self.shared.host.compute(Priority::Normal, turn).await?;
+        }
+        Ok(())
     }
 
     pub(crate) fn condemn(&self, why: FragmentError) {
@@ -218,11 +311,23 @@ impl Fragment {
         kept: &OnceLock<Arc<Mutex<Joined>>>,
         read: impl FnOnce(&mut Joined) -> T,
     ) -> Result<T> {
+        self.joined_until(open, kept, |_| self.name.appends as usize, read)
+    }
+
+    /// `until` is told how many appends are joined, and says how many must be.
+    fn joined_until<T>(
+        &self,
+        open: &Open,
+        kept: &OnceLock<Arc<Mutex<Joined>>>,
+        until: impl FnOnce(usize) -> usize,
+        read: impl FnOnce(&mut Joined) -> T,
+    ) -> Result<T> {
         let cache = &self.shared.caches.joined;
         let shared = kept.get_or_init(|| cache.get(open.generation).unwrap_or_default());
         let mut joined = host::lock_unless_in_haste(shared).ok_or(FragmentError::Missing)?;
-        let before = joined.byte_len();
-        open.join(&mut joined, self.name.appends as usize).inspect_err(|&why| self.condemn(why))?;
+        let (before, appends) = (joined.byte_len(), until(joined.appends()));
+        open.join(&mut joined, appends).inspect_err(|&why| self.condemn(why))?;
+        let outcome = read(&mut joined);
         if joined.byte_len() != before {
             // Under the index's lock, so that a stripe that was sealed meanwhile does not linger in the cache.
             let index = self.shared.index.lock();
@@ -230,7 +335,7 @@ impl Fragment {
                 cache.keep(open.generation, shared, joined.byte_len());
             }
         }
-        Ok(read(&mut joined))
+        Ok(outcome)
     }
 }
 
@@ -250,10 +355,8 @@ impl Store {
             self.fragment(&open.name()).ok()
         };
         let fragments: Vec<_> = stripes.iter().filter(|open| due(open)).filter_map(fragment).collect();
-        if !fragments.is_empty() {
-            // Not in the background, since a query that comes meanwhile waits for it.
-            let join = move || fragments.iter().for_each(|fragment| drop(fragment.directory()));
-            self.0.host.compute(Priority::Normal, join).await;
+        for fragment in fragments {
+            _ = fragment.join_in_turns().await;
         }
     }
 }
@@ -287,28 +390,44 @@ impl Shared {
     }
 
     /// Once descriptors run short, a scan would open each file again for every step. That is most of what a tiny one costs.
-    fn file(&self, sealed: &Sealed) -> Result<Arc<SealedFile>> {
+    fn file(&self, wanted: LaneFile) -> Result<Arc<SealedFile>> {
         let Caches { files, copies, .. } = &self.caches;
-        if let Some(file) = files.get(sealed.generation).or_else(|| copies.get(sealed.generation)) {
+        let generation = wanted.generation();
+        if let Some(file) = files.get(generation).or_else(|| copies.get(generation)) {
             return Ok(file);
         }
-        let (cache, (file, weight)) = match self.open_file(sealed, false)? {
+        let opened =
+            wanted.mirror.map_or_else(|| self.open_file(wanted.sealed, false), |it| self.open_mirror(it));
+        let (cache, (file, weight)) = match opened? {
             file if file.is_tiny() && files.is_crowded() => (&**copies, file.into_memory()?),
             file => (files, (file, 1)),
         };
         let file = Arc::new(file);
-        cache.keep(sealed.generation, &file, weight);
+        cache.keep(generation, &file, weight);
         Ok(file)
     }
 
     pub(crate) fn read<T>(&self, sealed: &Sealed, read: impl FnOnce(&SealedFile) -> Result<T>) -> Result<T> {
-        let outcome = self.file(sealed).and_then(|file| read(&file));
-        outcome.inspect_err(|&why| self.condemn(sealed.name.id, sealed.generation, why))
+        self.read_lanes(LaneFile { sealed, mirror: None }, read)
+    }
+
+    pub(crate) fn read_lanes<T>(
+        &self,
+        from: LaneFile,
+        read: impl FnOnce(&SealedFile) -> Result<T>,
+    ) -> Result<T> {
+        self.file(from).and_then(|file| read(&file)).inspect_err(|&why| match from.mirror {
+            Some(key) => self.spoil_mirror(key, why),
+            None => self.condemn(from.sealed.name.id, from.sealed.generation, why),
+        })
     }
 
     pub(crate) fn directory(&self, sealed: &Sealed) -> Result<Arc<Directory>> {
         self.caches.directories.get(sealed.generation).map(Ok).unwrap_or_else(|| {
-            let directory = Arc::new(self.read(sealed, SealedFile::directory)?);
+            let (cache, generation) = (Arc::downgrade(&self.caches.directories), sealed.generation);
+            let on_growth =
+                move |bytes| cache.upgrade().into_iter().for_each(|it| it.grow(generation, bytes));
+            let directory = Arc::new(self.read(sealed, |file| file.weighed_directory(Arc::new(on_growth)))?);
             self.caches.directories.keep(sealed.generation, &directory, directory.byte_len() + 256);
             Ok(directory)
         })

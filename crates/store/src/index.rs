@@ -8,14 +8,15 @@ use layout::{AppendId, Entry, Slot, SlotSet, StripeId, StripeName, WIDTH};
 use tokio::sync::watch;
 
 use crate::log::Record;
+use crate::mirrors::Mirrors;
 use crate::open::Open;
 use crate::sealed::Sealed;
 use crate::segment::Segment;
 use crate::{FragmentError, Usage};
 
 /// Tells apart the successive copies of one stripe's fragment, so that none is cached or condemned for another.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Generation(u64);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Generation(pub(crate) u64);
 
 #[derive(Clone)]
 pub enum Held {
@@ -56,8 +57,9 @@ pub struct Index {
     pub staged: BTreeMap<AppendId, Arc<Record>>,
     /// Pieces that can no longer commit, but whose commit `recover` may have given up.
     pub withheld: BTreeMap<AppendId, Arc<Record>>,
-    /// Changed only by [`Index::put`], which keeps the next five in step.
+    /// Changed only by [`Index::put`], which keeps the next six in step.
     pub stripes: BTreeMap<StripeId, Held>,
+    pub(crate) mirrors: Mirrors,
     /// Those that are open or condemned, which are few however many are sealed.
     unsealed: BTreeSet<StripeId>,
     sealed_in_slot: [u64; WIDTH],
@@ -177,6 +179,9 @@ impl Index {
             }
             Some(_) => _ = self.unsealed.insert(stripe),
             None => {}
+        }
+        if [held.as_ref(), self.stripes.get(&stripe)].into_iter().flatten().any(|it| it.sealed().is_some()) {
+            self.mirrors.note_change_of(stripe);
         }
         let before = match held {
             Some(held) => self.stripes.insert(stripe, held),

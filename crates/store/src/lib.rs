@@ -10,13 +10,16 @@
 
 mod bookmark;
 mod caches;
+mod cipher;
 mod definitions;
 mod displaced;
 pub mod envelope;
 mod fragment;
 mod given_up;
+mod head;
 mod index;
 mod log;
+mod mirrors;
 mod notes;
 mod open;
 mod owned;
@@ -26,6 +29,7 @@ mod register;
 mod remains;
 mod room;
 mod sealed;
+mod sealing;
 mod segment;
 mod spent;
 mod staging;
@@ -49,13 +53,15 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::SetOnce;
 
 pub use bookmark::Bookmark;
+pub use cipher::Cipher;
 pub use definitions::Definition;
 pub use displaced::Replaceable;
 pub use fragment::Fragment;
 pub use given_up::{FoundFragment, FoundPiece, Inventory, Loose};
+pub use mirrors::Worth;
 pub use owned::{OwnedDisk, Owner};
 pub use receipts::{Receipt, Source, Spared};
-pub use room::{CATALOG_MIB, check_room_for_derived, spare_bytes};
+pub use room::{CATALOG_MIB, check_room_for_derived};
 pub use spent::Spent;
 pub use staging::Parcel;
 pub use unmarked::{SealedAppend, Traces, Unmarked};
@@ -69,6 +75,7 @@ use crate::staging::Queue;
 
 const PIECE: Kind<Staged> = Kind {
     name: "piece",
+    // Those from 64 on are for the log's receipts.
     version: 3,
     upgrade: |version, payload| match version {
         format::store2::VERSION => {
@@ -176,17 +183,21 @@ pub struct Usage {
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
 
-/// Locks are taken in the order of these fields. Only `publishing` and `log` are held while the disk is used.
+/// Locks are taken in the order of these fields. Only `making_large`, `publishing`, `log` and `mirroring` are held while the disk is used.
 struct Shared {
     host: Host,
+    making_large: tokio::sync::Mutex<()>,
     publishing: Mutex<()>,
     /// The list that takes the next disowned piece.
     disowned: Mutex<Option<Spent>>,
     log: Mutex<Log>,
+    mirroring: Mutex<()>,
     queue: Mutex<Queue>,
     index: Mutex<Index>,
-    book: receipts::Book,
+    book: Arc<receipts::Book>,
     caches: Caches,
+    /// Of the mirrors.
+    cipher: Arc<Cipher>,
     undecodable: SetOnce<StoreError>,
 }
 
@@ -204,16 +215,20 @@ impl Store {
                 spent::SPENT.check(&**host.disk())?;
                 definitions::DEFINITIONS.check(&**host.disk())?;
                 unmarked::TABLES.check(&**host.disk())?;
-                let log = Log::recover(host.clone(), |record| index.stage(record))?;
+                let book = Arc::new(receipts::Book::open(&**host.disk())?);
+                let log = Log::recover(host.clone(), book.clone(), |record| index.stage(record))?;
                 index.has_unread = log.has_unread();
                 queue.lock().trouble = room::check_room(&**host.disk()).err();
                 Ok(Store(Arc::new(Shared {
-                    book: receipts::Book::open(&**host.disk())?,
+                    book,
                     caches: Caches::new(&host),
+                    cipher: Arc::new(Cipher::new(&host)),
                     host,
+                    making_large: <_>::default(),
                     publishing: Mutex::default(),
                     disowned: Mutex::default(),
                     log: Mutex::new(log),
+                    mirroring: Mutex::default(),
                     queue,
                     index: Mutex::new(index),
                     undecodable: SetOnce::new(),

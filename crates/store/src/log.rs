@@ -1,8 +1,10 @@
-//! The write-ahead log: numbered segments of records, each record a staged piece.
+//! The write-ahead log: numbered segments of records, each record a staged piece or some receipts.
 //!
 //! A segment is never written again after a restart or a failed write, so a torn tail has nothing after it, and a
 //! sync that failed is never retried on the same pages. Records have no order and no meaning but their own: losing
 //! one loses only that piece.
+//!
+//! Receipts are here only to share the pieces' syncs. The [`Book`] gets them too, and is synced before their segment goes.
 //!
 //! An error of reading proves nothing. A segment stays for as long as something that is needed may be in the part of it
 //! that could not be read.
@@ -11,14 +13,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::{Arc, OnceLock};
 
-use host::{File, Host};
+use host::Host;
 use layout::{AppendId, Directory, GroupId, Slot, SlotSet, Snapshot, TableId};
 use parking_lot::Mutex;
 
-use crate::envelope::Unreadable;
+use crate::envelope::{self, Unreadable};
+use crate::head::Head;
+use crate::receipts::{Book, LOGGED};
 use crate::room::{Purpose, check_room};
-use crate::segment::{DIR, Place, Segment};
-use crate::{BatchId, FragmentError, Staged, StoreError};
+use crate::segment::{DIR, Logged, Place, Segment};
+use crate::{BatchId, FragmentError, Receipt, Staged, StoreError};
 
 const SEGMENT_BYTES: u64 = 8 << 20;
 
@@ -60,6 +64,10 @@ impl Record {
         self.places.lock().clone()
     }
 
+    pub fn byte_len(&self) -> usize {
+        self.places.lock().first().map_or(0, |place| place.len)
+    }
+
     pub fn segment(&self) -> Segment {
         self.places.lock().first().expect("a record is written before it is staged").segment
     }
@@ -90,15 +98,16 @@ impl Record {
 
 pub struct Log {
     host: Host,
+    book: Arc<Book>,
     segments: BTreeMap<Segment, Contents>,
-    /// The segments that could not be read to the end, each with the pieces that have been found in it.
-    unread: BTreeMap<Segment, BTreeSet<AppendId>>,
+    /// The segments that could not be read to the end, each with what has been found in it.
+    unread: BTreeMap<Segment, Found>,
     /// Those of each segment's records, dead or alive.
     appends: BTreeMap<Segment, Vec<AppendId>>,
     next: u64,
     /// Whether a segment has been begun since [`Log::take_doubt`], be it for new records or for tidying.
     has_begun: bool,
-    head: Option<(Segment, Arc<dyn File>)>,
+    head: Option<Head>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -106,6 +115,14 @@ struct Contents {
     len: u64,
     /// Of its records, dead or alive.
     slots: SlotSet,
+    has_receipts: bool,
+}
+
+#[derive(Default)]
+struct Found {
+    pieces: BTreeSet<AppendId>,
+    /// By where their records end.
+    receipts: BTreeSet<u64>,
 }
 
 /// Each segment's records, with their bytes in all.
@@ -122,12 +139,13 @@ fn by_segment(records: Vec<Arc<Record>>) -> BTreeMap<Segment, (u64, Vec<Arc<Reco
 }
 
 impl Log {
-    pub fn recover(host: Host, found: impl FnMut(Arc<Record>)) -> Result<Log, StoreError> {
+    pub fn recover(host: Host, book: Arc<Book>, found: impl FnMut(Arc<Record>)) -> Result<Log, StoreError> {
         let listed = Segment::list(&**host.disk())?;
         let mut log = Log {
             host,
+            book,
             segments: listed.iter().map(|&segment| (segment, Contents::default())).collect(),
-            unread: listed.iter().map(|&segment| (segment, BTreeSet::new())).collect(),
+            unread: listed.iter().map(|&segment| (segment, Found::default())).collect(),
             appends: BTreeMap::new(),
             next: listed.last().map_or(0, |last| last.number + 1),
             has_begun: false,
@@ -148,14 +166,19 @@ impl Log {
             let mut scan = || {
                 let file = self.host.disk().open(&segment.path())?;
                 contents.len = file.len()?;
-                segment.scan(&file, contents.len, |place, staged| {
-                    if known.insert(staged.append) {
+                segment.scan(&file, contents.len, |place, logged| match logged {
+                    Logged::Receipts(receipts) if known.receipts.insert(place.end()) => {
+                        contents.has_receipts = true;
+                        self.book.add(receipts);
+                    }
+                    Logged::Piece(staged) if known.pieces.insert(staged.append) => {
                         let record = Record::new(&staged, staged.piece.slot, &staged.piece.directory);
                         contents.slots.insert(record.slot);
                         self.appends.entry(segment).or_default().push(record.append);
                         record.places.lock().push(place);
                         found(record);
                     }
+                    Logged::Receipts(_) | Logged::Piece(_) => {}
                 })
             };
             match scan() {
@@ -195,34 +218,51 @@ impl Log {
         self.unread.clear();
     }
 
-    /// Writes and syncs new records, and only then tells each where it is.
-    pub fn append(&mut self, records: &[(Arc<Record>, Vec<u8>)]) -> Result<(), StoreError> {
+    /// Writes and syncs new records, and only then tells each where it is. A full disk still takes receipts that come alone.
+    pub fn append(
+        &mut self,
+        records: &[(Arc<Record>, Vec<u8>)],
+        receipts: &[Receipt],
+    ) -> Result<(), StoreError> {
+        if records.is_empty() {
+            return self.write(records, receipts, Purpose::Upkeep);
+        }
         check_room(&**self.host.disk())?;
-        self.write(records, Purpose::Rows)
+        self.write(records, receipts, Purpose::Rows)
     }
 
-    fn write(&mut self, records: &[(Arc<Record>, Vec<u8>)], purpose: Purpose) -> Result<(), StoreError> {
-        purpose.check(&**self.host.disk(), records.iter().map(|(_, envelope)| envelope.len()).sum())?;
+    fn write(
+        &mut self,
+        records: &[(Arc<Record>, Vec<u8>)],
+        receipts: &[Receipt],
+        purpose: Purpose,
+    ) -> Result<(), StoreError> {
+        let of_receipts = (!receipts.is_empty()).then(|| envelope::wrap_parts(LOGGED, &receipts, &[]));
+        let envelopes = || records.iter().map(|(_, envelope)| envelope).chain(&of_receipts);
+        purpose.check(&**self.host.disk(), envelopes().map(Vec::len).sum())?;
         // A head that was deleted would lose new records, and one that was cut short is on a disk that loses things.
-        // An open file does not show the first, so it is looked up by name.
-        let intact = |(segment, _): &(Segment, Arc<dyn File>)| {
-            segment.len_on(&**self.host.disk()).ok() == Some(self.segments[segment].len)
-        };
-        let (segment, file) = match self.head.take().filter(intact) {
+        let intact = |head: &Head| head.is_in_place(&**self.host.disk()).unwrap_or(false);
+        let mut head = match self.head.take().filter(intact) {
             Some(head) => head,
             None => self.begin_segment()?,
         };
-        let Contents { len, slots } = self.segments.entry(segment).or_default();
-        let parts = records.iter().flat_map(|(_, envelope)| [&segment.marker[..], envelope]);
-        let (disk, bytes) = (&**self.host.disk(), parts.collect::<Vec<_>>().concat());
+        let (segment, file) = (head.segment, head.file.clone());
+        let Contents { len, slots, has_receipts } = self.segments.entry(segment).or_default();
+        let parts = envelopes().flat_map(|envelope| [&segment.marker[..], envelope]);
+        let (disk, mut bytes) = (&**self.host.disk(), parts.collect::<Vec<_>>().concat());
+        let end = *len + bytes.len() as u64;
+        if let zeros @ 1.. = head.ahead_of(end).min(SEGMENT_BYTES.saturating_sub(end) as usize)
+            && check_room(disk).is_ok()
+        {
+            bytes.resize(bytes.len() + zeros, 0);
+        }
+        head.note(*len, bytes.len());
         let write = || {
             purpose.write(disk, &*file, &bytes, *len)?;
             file.sync()?;
             // A copy that has taken the head's place has looked the same until now.
-            let has_grown = segment.len_on(disk)? == *len + bytes.len() as u64;
-            has_grown
-                .then_some(())
-                .ok_or_else(|| StoreError::Disk(format!("{} was replaced", segment.path())))
+            let is_there = head.is_in_place(disk)?;
+            is_there.then_some(()).ok_or_else(|| StoreError::Disk(format!("{} was replaced", segment.path())))
         };
         write().inspect_err(|_| _ = file.set_len(*len))?;
         for (record, envelope) in records {
@@ -232,11 +272,14 @@ impl Log {
             self.appends.entry(segment).or_default().push(record.append);
             *record.places.lock() = vec![place];
         }
-        self.head = (*len < SEGMENT_BYTES).then_some((segment, file));
+        *len = end;
+        *has_receipts |= !receipts.is_empty();
+        self.book.add(receipts.iter().copied());
+        self.head = (*len < SEGMENT_BYTES).then_some(head);
         Ok(())
     }
 
-    fn begin_segment(&mut self) -> Result<(Segment, Arc<dyn File>), StoreError> {
+    fn begin_segment(&mut self) -> Result<Head, StoreError> {
         let disk = self.host.disk();
         let segment = Segment { number: self.next, marker: self.host.random().to_le_bytes() };
         self.next += 1;
@@ -244,13 +287,13 @@ impl Log {
         let file = disk.create(&segment.path()).inspect_err(|_| _ = disk.remove(&segment.path()))?;
         self.segments.insert(segment, Contents::default());
         disk.sync_dir(DIR)?;
-        Ok((segment, file))
+        Ok(Head::new(segment, file))
     }
 
     /// Whether a new segment can be written and read now.
     pub fn probe(&mut self) -> Result<(), StoreError> {
         check_room(&**self.host.disk())?;
-        let (_, file) = self.begin_segment()?;
+        let file = self.begin_segment()?.file;
         file.write_at(&[0; 4096], 0).and_then(|()| file.sync())?;
         file.forget_cached();
         Ok(file.read_at(&mut [0; 4096], 0)?)
@@ -261,7 +304,7 @@ impl Log {
     /// Says whether there may be more to do. A segment that fails keeps no other from being freed.
     pub fn reclaim(&mut self, live: Vec<Arc<Record>>) -> Result<bool, StoreError> {
         let (by_segment, mut outcome) = (by_segment(live), Ok(false));
-        self.head.take_if(|(segment, _)| !by_segment.contains_key(segment));
+        self.head.take_if(|head| !by_segment.contains_key(&head.segment));
         let is_dead = |it: &Segment| !by_segment.contains_key(it) && !self.unread.contains_key(it);
         for segment in Vec::from_iter(self.segments.keys().copied().filter(is_dead)) {
             if let Err(error) = self.delete(segment) {
@@ -274,7 +317,7 @@ impl Log {
         let live_eighths = if is_full { 7 } else { 2 };
         for (segment, (bytes, records)) in by_segment {
             let is_sparse = self.segments.get(&segment).is_some_and(|it| bytes * 8 < it.len * live_eighths);
-            let is_head = self.head.as_ref().is_some_and(|(head, _)| *head == segment);
+            let is_head = self.head.as_ref().is_some_and(|head| head.segment == segment);
             if is_sparse && (is_full || !is_head) && !self.unread.contains_key(&segment) {
                 match self.rewrite(segment, records) {
                     Ok(()) => return Ok(self.delete(segment).map(|()| true)?),
@@ -291,7 +334,7 @@ impl Log {
     pub fn keep_only(&mut self, live: Vec<Arc<Record>>) -> Result<Option<SlotSet>, StoreError> {
         let (mut by_segment, mut mixed, mut left) = (by_segment(live), self.segments.clone(), None);
         mixed.retain(|segment, it| by_segment.get(segment).is_none_or(|(bytes, _)| *bytes != it.len));
-        self.head.take_if(|(segment, _)| mixed.contains_key(segment));
+        self.head.take_if(|head| mixed.contains_key(&head.segment));
         for (&segment, contents) in &mixed {
             let rewritten = match self.unread.contains_key(&segment) {
                 true => Err(FragmentError::Unreadable.into()),
@@ -323,14 +366,20 @@ impl Log {
                 Err(_) => {}
             }
         }
-        self.head.take_if(|(head, _)| *head == segment);
+        self.head.take_if(|head| head.segment == segment);
         if !sound.is_empty() {
-            self.write(&sound, Purpose::Compaction)?;
+            self.write(&sound, &[], Purpose::Compaction)?;
         }
         Ok(())
     }
 
     fn delete(&mut self, segment: Segment) -> io::Result<()> {
+        // A disk that cannot take them must still be freed. They then wait in memory until it can.
+        if self.segments.get(&segment).is_some_and(|it| it.has_receipts)
+            && let Err(error) = self.book.sync(&**self.host.disk())
+        {
+            tracing::debug!(%error, "cannot sync the receipts of a segment");
+        }
         crate::publish::remove_if_there(&**self.host.disk(), &segment.path())?;
         self.segments.remove(&segment);
         self.appends.remove(&segment);

@@ -123,7 +123,8 @@ impl Whole {
     /// The fragment as it would have been sealed with these appends after its own.
     pub(crate) fn followed_by(self, pieces: &[(Entry, Arc<Record>)]) -> Result<Whole, FragmentError> {
         let Whole { mut manifest, slot, directory, lanes } = self;
-        let mut joined = Joined { directory, editions: vec![(0, manifest.edition)], ..Joined::default() };
+        let (directory, editions) = (Arc::new(directory), vec![(0, manifest.edition)]);
+        let mut joined = Joined { directory, editions, ..Joined::default() };
         for (lane, symbols) in lanes {
             joined.lanes.entry(lane).or_default().extend(0, |values| values.extend(symbols.to_vec()));
         }
@@ -135,15 +136,17 @@ impl Whole {
         manifest.digests = fold(manifest.digests, &joined.digests);
         manifest.edition = joined.edition(pieces.len());
         let zones = joined.directory.len();
-        let lanes = joined.lanes().into_iter().map(|lane| (lane, joined.lane(lane, zones))).collect();
-        Ok(Whole { manifest, slot, directory: joined.directory, lanes })
+        let lanes = joined.lanes().into_iter().map(|lane| (lane, joined.copy(lane, zones))).collect();
+        drop(joined.shown);
+        Ok(Whole { manifest, slot, directory: Arc::unwrap_or_clone(joined.directory), lanes })
     }
 }
 
 /// An open stripe's first pieces, end to end.
 #[derive(Default)]
 pub struct Joined {
-    directory: Directory,
+    /// A reader that names all the pieces shares it.
+    directory: Arc<Directory>,
     /// A lane stops after the last piece in which it is not all zeros.
     lanes: BTreeMap<Lane, Growing>,
     digests: Vec<[Digest; WIDTH]>,
@@ -178,7 +181,12 @@ impl Joined {
         if distinct.len() < lanes.len() || self.lanes.keys().any(turns_to_heap) {
             return Err(FragmentError::Corrupt);
         }
-        let zones = self.directory.append(&piece.directory, snapshot);
+        // It is copied only while a reader has it. That one's query may come back for the same prefix.
+        if Arc::ptr_eq(&self.shown, &self.directory) && Arc::strong_count(&self.shown) == 2 {
+            self.shown = Arc::default();
+            self.packed.clear();
+        }
+        let zones = Arc::make_mut(&mut self.directory).append(&piece.directory, snapshot);
         for (lane, symbols) in &lanes {
             let start = self.directory.span(*lane, zones.clone()).start;
             self.lanes.entry(*lane).or_default().extend(start, |values| symbols.append_to(values));
@@ -202,13 +210,19 @@ impl Joined {
 
     pub fn byte_len(&self) -> usize {
         let symbols: usize = self.lanes.values().map(Growing::byte_len).sum();
-        // What is shown is a copy.
-        (symbols + self.directory.byte_len()) * 2 + size_of_val(&self.digests[..])
+        let shown = if Arc::ptr_eq(&self.shown, &self.directory) { 0 } else { self.shown.byte_len() };
+        let copies = self.packed.values().map(Packed::byte_len).sum::<usize>() + shown;
+        symbols + self.directory.byte_len() + copies + self.digests.capacity() * size_of::<[Digest; WIDTH]>()
+    }
+
+    pub fn appends(&self) -> usize {
+        self.digests.len()
     }
 
     pub fn directory(&mut self, zones: usize) -> &Arc<Directory> {
         if self.shown.len() != zones {
-            self.shown = Arc::new(self.directory.prefix(zones));
+            let is_all = zones == self.directory.len();
+            self.shown = if is_all { self.directory.clone() } else { Arc::new(self.directory.prefix(zones)) };
             self.packed.clear();
         }
         &self.shown
@@ -220,6 +234,12 @@ impl Joined {
             self.packed.insert(lane, self.prefix(lane));
         }
         self.packed[&lane].clone()
+    }
+
+    /// As [`Joined::lane`], for the only reader of it.
+    pub fn copy(&mut self, lane: Lane, zones: usize) -> Packed {
+        self.directory(zones);
+        self.prefix(lane)
     }
 
     /// Those that may not be all zeros.

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use host::{Disk, File, Version};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::mirrors;
 use crate::register::Register;
 
 const SET_ASIDE: &str = "set-aside";
@@ -89,10 +90,12 @@ impl OwnedDisk {
         Ok(other.map_or(Ok(owned), Err))
     }
 
-    /// All that may be a file of a peer's: it keeps them at the top, or one directory down.
+    /// All that may be a file of a peer's: it keeps them at the top, or one directory down. Mirrors are of use to nobody after a restart.
     fn names(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for top in self.disk.list("")?.into_iter().filter(|top| top != SET_ASIDE) {
+        for top in
+            self.disk.list("")?.into_iter().filter(|top| ![SET_ASIDE, mirrors::DIR].contains(&top.as_str()))
+        {
             names.extend(self.disk.list(&top).unwrap_or_default().iter().map(|name| format!("{top}/{name}")));
             names.push(top);
         }

@@ -11,20 +11,24 @@ use std::sync::atomic::Ordering;
 
 use host::{Disk, Priority};
 use layout::{Slot, StripeId, StripeName};
-use pack::Packed;
 use recovery::{Clearance, HeldStripe};
+use tokio::sync::MutexGuard;
 
 use crate::envelope::Unreadable;
 use crate::index::{Generation, Held, Index};
 use crate::register::Register;
 use crate::room::{Purpose, check_room};
-use crate::sealed::{self, Sealed, SealedFile};
+use crate::sealed::{Parts, Sealed, SealedFile};
+use crate::sealing::Sealing;
 use crate::{FragmentError, Replaceable, Shared, Store, StoreError, Whole};
 
 pub const DIR: &str = "fragments";
 /// Files are published one at a time, so one name will do, and a crash leaves at most one behind.
 const UNFINISHED: &str = "fragments/unfinished";
 const SPARE_SUFFIX: &str = ".spare";
+/// A fragment is large if the budget of memory holds fewer like it. Each is there twice over while its file is made, and
+/// two may be sealed and two repaired at once.
+const LARGE_IN_A_BUDGET: usize = 16;
 
 /// A file whose inode is damaged can be neither replaced nor removed, so its successor needs another name.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -106,16 +110,22 @@ impl Store {
             return Ok(());
         }
         self.check(|shared| Purpose::Upkeep.check(&**shared.host.disk(), 0)).await?;
-        let encode = move || match fragment.whole()? {
-            whole if whole.is_authentic() => Ok(sealed::encode(&whole)),
-            _ => {
-                fragment.condemn(FragmentError::Corrupt);
-                Err(StoreError::WrongDigest)
-            }
-        };
         // Not in the background: until it is done, the stripe costs log space, memory and catalog state.
-        let bytes = self.0.host.compute(Priority::Normal, encode).await?;
-        self.publish(*name, [slot; 2], bytes, Purpose::Upkeep).await
+        let (host, priority) = (&self.0.host, Priority::Normal);
+        // Joined pieces stay in memory whatever the cache does, so none are joined while it waits.
+        let _turn = self.turn_for(fragment.logged_bytes()).await;
+        fragment.join_in_turns().await?;
+        let own = fragment.clone();
+        let begin = move || {
+            Ok::<_, FragmentError>((Sealing::new(own.manifest()?, slot, own.directory()?), own.into_lanes()?))
+        };
+        let (sealing, lanes) = host.compute(priority, begin).await?;
+        let bytes = sealing.run(host, priority, lanes).await;
+        if matches!(bytes, Err(StoreError::WrongDigest)) {
+            fragment.condemn(FragmentError::Corrupt);
+        }
+        drop(fragment);
+        self.publish(*name, [slot; 2], bytes?, Purpose::Upkeep).await
     }
 
     /// Whether a fragment is worth fetching. One that the peer should have already may go into the reserve, as the
@@ -135,28 +145,28 @@ impl Store {
     }
 
     /// Like [`Store::install`], and it also replaces a fragment of the `other` slot.
-    pub async fn install_over(&self, mut whole: Whole, other: Option<Replaceable>) -> Result<(), StoreError> {
-        let name = whole.manifest.name;
-        let replaces = [whole.slot, other.and_then(|it| it.slot_in(name.id)).unwrap_or(whole.slot)];
-        let encode = move || {
-            whole.is_authentic().then(|| {
-                // Rebuilt lanes were packed for speed.
-                whole
-                    .lanes
-                    .iter_mut()
-                    .for_each(|(_, symbols)| *symbols = Packed::compress(&symbols.to_vec()));
-                sealed::encode(&whole)
-            })
-        };
-        let bytes = self.0.host.compute(Priority::Repair, encode).await.ok_or(StoreError::WrongDigest)?;
+    pub async fn install_over(&self, whole: Whole, other: Option<Replaceable>) -> Result<(), StoreError> {
+        let Whole { manifest, slot, directory, lanes } = whole;
+        let (name, host) = (manifest.name, &self.0.host);
+        let replaces = [slot, other.and_then(|it| it.slot_in(name.id)).unwrap_or(slot)];
+        let _turn = self.turn_for(lanes.iter().map(|(_, lane)| lane.byte_len()).sum()).await;
+        let begin = move || Sealing::new(manifest, slot, Arc::new(directory));
+        let sealing = host.compute(Priority::Repair, begin).await;
+        let bytes = sealing.run(host, Priority::Repair, lanes.into_iter().map(Ok)).await?;
         self.publish(name, replaces, bytes, Purpose::Repair).await
+    }
+
+    /// Waits until no other large file is being made, if a fragment of so many `bytes` is large.
+    async fn turn_for(&self, bytes: usize) -> Option<MutexGuard<'_, ()>> {
+        let is_large = bytes > self.0.host.memory().usage().budget / LARGE_IN_A_BUDGET;
+        if is_large { Some(self.0.making_large.lock().await) } else { None }
     }
 
     async fn publish(
         &self,
         name: StripeName,
         replaces: [Slot; 2],
-        bytes: Vec<u8>,
+        bytes: Parts,
         purpose: Purpose,
     ) -> Result<(), StoreError> {
         let StripeName { id: stripe, appends, .. } = name;
@@ -170,12 +180,18 @@ impl Store {
                 Err(FragmentError::Unreadable) => (FileName::Spare, FileName::Usual),
                 _ => (FileName::Usual, FileName::Spare),
             };
+            shared.make_way(bytes.byte_len());
             let write = || {
                 if purpose == Purpose::Repair {
-                    shared.make_room_to_replace(stripe, bytes.len())?;
+                    shared.make_room_to_replace(stripe, bytes.byte_len())?;
                 }
                 let file = disk.create(UNFINISHED)?;
-                purpose.write(disk, &*file, &bytes, 0)?;
+                purpose.check(disk, bytes.byte_len())?;
+                let mut offset = 0;
+                for part in bytes.in_order() {
+                    purpose.write(disk, &*file, part, offset)?;
+                    offset += part.len() as u64;
+                }
                 file.sync()?;
                 file.forget_cached();
                 let file = SealedFile::read(file).map_err(FragmentError::from)?;
@@ -189,6 +205,7 @@ impl Store {
             let generation = shared.index.lock().next_generation();
             shared.set(stripe, Some(Held::Sealed(Arc::new(file.describe(generation, name)))));
             _ = disk.remove(&other.path(stripe));
+            shared.bury_mirrors();
             Ok(true)
         });
         if publish.await? { Ok(()) } else { Err(FragmentError::Stale.into()) }
@@ -209,7 +226,11 @@ impl Store {
 
     /// Notes it as trouble if the disk is full, whoever has filled it.
     pub async fn check_room(&self) -> Result<(), StoreError> {
-        self.check(|shared| check_room(&**shared.host.disk())).await
+        self.check(|shared| {
+            shared.make_way(0);
+            check_room(&**shared.host.disk())
+        })
+        .await
     }
 
     /// Whether a reader has named the stripe since this was last asked.
@@ -225,6 +246,7 @@ impl Store {
             shared.note_spent(stripe, usize::MAX);
             shared.disown_if_deleted(stripe);
             shared.set(stripe, None);
+            shared.bury_mirrors();
             let removed = [FileName::Spare, FileName::Usual]
                 .map(|name| remove_if_there(&**shared.host.disk(), &name.path(stripe)));
             // A file that is forgotten would never be deleted.

@@ -1,7 +1,7 @@
 //! What this peer has heard of commits, for the day on which the catalog has lost them.
 //!
-//! A receipt is written at once, and so outlasts the process. It is synced within a second or two, and no append waits for that.
-//! A receipt therefore proves a commit, and its absence proves nothing. So a file that cannot be read or written fails nothing.
+//! A receipt that a client waits for is synced in the log, with the pieces of other appends. The *book* keeps all receipts for as long
+//! as their pieces last, in files that are synced once a second. No append waits for those, so one that cannot be read or written fails nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,7 +12,6 @@ use layout::log::EntryId;
 use layout::{AppendId, Entry, Snapshot};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
 
 use crate::envelope::{self, Unreadable};
 use crate::notes::Notes;
@@ -21,6 +20,8 @@ use crate::{Shared, Store, StoreError};
 
 const DIR: &str = "receipts";
 const RUN: Kind<Run> = Kind::first("receipts", 1);
+/// In the log, where no piece has such a version.
+pub(crate) const LOGGED: Kind<Vec<Receipt>> = Kind::first("logged-receipts", 64);
 const SINCE: Notes<Snapshot> = Notes { dir: "receipted", kind: Kind::first("receipted-since", 1) };
 const SINCE_NAME: &str = "since";
 /// A disk that is further behind gets no more.
@@ -38,7 +39,7 @@ pub struct Receipt {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Source {
-    /// This peer proposed the commit, and was told that it had added the rows.
+    /// The catalog told a writer of the commit, and the writer has told this peer.
     Reply,
     /// This peer is a member of the stripe's group.
     Feed,
@@ -88,6 +89,8 @@ fn read(disk: &dyn Disk, number: u64) -> Result<Vec<Receipt>, Unreadable> {
 pub(crate) struct Book {
     /// Held while all files are read, or some are merged. It has the number of the first file that is too young to be merged.
     young: Mutex<u64>,
+    /// Held during a sync, so that a second caller does not return before it has ended.
+    syncing: Mutex<()>,
     head: Mutex<Head>,
     waiting: Mutex<Waiting>,
     /// The files before this number are of earlier processes.
@@ -106,8 +109,6 @@ struct Head {
 #[derive(Default)]
 struct Waiting {
     receipts: Vec<Receipt>,
-    /// To be told once those have been written.
-    waiters: Vec<oneshot::Sender<()>>,
     has_writer: bool,
     has_failed: bool,
 }
@@ -124,7 +125,13 @@ impl Book {
         }
         let next = numbers.last().map_or(0, |last| last + 1);
         let head = Head { next, ..Head::default() }.into();
-        Ok(Book { young: Mutex::new(0), head, waiting: Mutex::default(), first_own: next })
+        Ok(Book {
+            young: Mutex::new(0),
+            syncing: Mutex::default(),
+            head,
+            waiting: Mutex::default(),
+            first_own: next,
+        })
     }
 }
 
@@ -151,39 +158,56 @@ impl Head {
     }
 }
 
-impl Shared {
-    /// After a failure the receipts go on waiting, and are still told to a search.
-    fn write_receipts(&self) -> Result<(), StoreError> {
-        let mut head = self.book.head.lock();
-        let (receipts, waiters) = {
-            let mut waiting = self.book.waiting.lock();
-            (std::mem::take(&mut waiting.receipts), std::mem::take(&mut waiting.waiters))
-        };
+impl Book {
+    /// They are told to a search from now on, and are written with the next that are noted or synced.
+    pub fn add(&self, receipts: impl IntoIterator<Item = Receipt>) {
+        let mut waiting = self.waiting.lock();
+        let room = MOST_WAITING.saturating_sub(waiting.receipts.len());
+        waiting.receipts.extend(receipts.into_iter().take(room));
+    }
+
+    /// After a failure the receipts go on waiting.
+    fn write(&self, disk: &dyn Disk) -> Result<(), StoreError> {
+        let mut head = self.head.lock();
+        let receipts = std::mem::take(&mut self.waiting.lock().receipts);
         if receipts.is_empty() {
             return Ok(());
         }
-        let written = head.write(&**self.host.disk(), &receipts);
-        let mut waiting = self.book.waiting.lock();
+        let written = head.write(disk, &receipts);
+        let mut waiting = self.waiting.lock();
         waiting.has_failed = written.is_err();
-        written.inspect_err(|_| waiting.receipts.extend(receipts))?;
-        waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
-        Ok(())
+        written.inspect_err(|_| waiting.receipts.extend(receipts))
     }
 
     /// With `closes`, later receipts go to another file. No writing waits for the sync.
-    fn sync_receipts(&self, closes: bool) -> Result<(), StoreError> {
+    fn sync_written(&self, disk: &dyn Disk, closes: bool) -> Result<(), StoreError> {
+        let _alone = self.syncing.lock();
         let (file, has_new_name) = {
-            let mut head = self.book.head.lock();
+            let mut head = self.head.lock();
             head.file.take_if(|_| closes);
             (head.unsynced.take(), std::mem::take(&mut head.has_new_name))
         };
         file.map_or(Ok(()), |file| file.sync())?;
-        Ok(if has_new_name { self.host.disk().sync_dir(DIR) } else { Ok(()) }?)
+        Ok(if has_new_name { disk.sync_dir(DIR) } else { Ok(()) }?)
     }
 
+    /// Makes all that have been added durable.
+    pub fn sync(&self, disk: &dyn Disk) -> Result<(), StoreError> {
+        self.write(disk)?;
+        self.sync_written(disk, false)
+    }
+
+    fn is_synced(&self) -> bool {
+        let alone = self.syncing.try_lock();
+        let is_idle = |head: &Head| head.unsynced.is_none() && self.waiting.lock().receipts.is_empty();
+        alone.is_some() && self.head.try_lock().is_some_and(|head| is_idle(&head))
+    }
+}
+
+impl Shared {
     fn merge_receipts(&self, spared: Spared<impl Fn(&Receipt) -> bool>) -> Result<(), StoreError> {
         let (mut young, disk) = (self.book.young.lock(), &**self.host.disk());
-        self.sync_receipts(true)?;
+        self.book.sync_written(disk, true)?;
         let first = if spared.of_earlier_processes { self.book.first_own } else { 0 };
         let old = first..std::mem::replace(&mut *young, self.book.head.lock().next);
         let old = Vec::from_iter(numbers(disk).into_iter().filter(|number| old.contains(number)));
@@ -233,29 +257,10 @@ pub struct Spared<F> {
 }
 
 impl Store {
-    /// Returns at once.
+    /// Returns at once. They are written without a sync, and so outlast the process.
     pub fn note_receipts(&self, receipts: impl IntoIterator<Item = Receipt>) {
-        self.queue_receipts(&mut self.0.book.waiting.lock(), receipts);
-    }
-
-    /// Says whether the receipt would now outlast the process. It takes as long as the disk does.
-    pub async fn write_receipt(&self, receipt: Receipt) -> bool {
-        let (waiter, written) = oneshot::channel();
-        {
-            let mut waiting = self.0.book.waiting.lock();
-            let is_due = waiting.receipts.len() < MOST_WAITING && !waiting.has_failed;
-            self.queue_receipts(&mut waiting, [receipt]);
-            if !is_due {
-                return false;
-            }
-            waiting.waiters.push(waiter);
-        }
-        written.await.is_ok()
-    }
-
-    fn queue_receipts(&self, waiting: &mut Waiting, receipts: impl IntoIterator<Item = Receipt>) {
-        let room = MOST_WAITING.saturating_sub(waiting.receipts.len());
-        waiting.receipts.extend(receipts.into_iter().take(room));
+        self.0.book.add(receipts);
+        let mut waiting = self.0.book.waiting.lock();
         if !waiting.receipts.is_empty()
             && !waiting.has_failed
             && !std::mem::replace(&mut waiting.has_writer, true)
@@ -268,11 +273,10 @@ impl Store {
     async fn write_receipts(self) {
         loop {
             let shared = self.0.clone();
-            let written = self.0.host.blocking(move || shared.write_receipts()).await;
+            let written = self.0.host.blocking(move || shared.book.write(&**shared.host.disk())).await;
             let mut waiting = self.0.book.waiting.lock();
             let written = written.inspect_err(|error| tracing::debug!(%error, "cannot write receipts"));
             if written.is_err() || waiting.receipts.is_empty() {
-                waiting.waiters.clear();
                 waiting.has_writer = false;
                 return;
             }
@@ -281,12 +285,11 @@ impl Store {
 
     /// Makes all that have been noted durable.
     pub async fn sync_receipts(&self) -> Result<(), StoreError> {
-        let (book, shared) = (&self.0.book, self.0.clone());
-        let is_idle = book.head.try_lock().is_some_and(|head| head.unsynced.is_none());
-        if is_idle && book.waiting.lock().receipts.is_empty() {
+        if self.0.book.is_synced() {
             return Ok(());
         }
-        self.0.host.blocking(move || shared.write_receipts().and_then(|()| shared.sync_receipts(false))).await
+        let shared = self.0.clone();
+        self.0.host.blocking(move || shared.book.sync(&**shared.host.disk())).await
     }
 
     /// An append may have several.
@@ -340,6 +343,7 @@ mod tests {
     #[test]
     fn stored_shapes_are_those_of_their_versions() {
         format::shape::check(super::RUN);
+        format::shape::check(super::LOGGED);
         format::shape::check(super::SINCE.kind);
     }
 }

@@ -14,7 +14,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use format::{Kind, Undecodable, store2};
 use host::File;
-use layout::{Digest, Directory, Edition, Lane, Slot, StoredDirectory, StripeName, WIDTH};
+use layout::{Digest, Directory, Edition, Lane, OnGrowth, Slot, StoredDirectory, StripeName, WIDTH};
 use pack::{Outline, Packed, Selection};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -23,10 +23,12 @@ use crate::envelope::{self, Unreadable};
 use crate::index::Generation;
 use crate::open::Extent;
 use crate::publish::FileName;
-use crate::{FragmentError, Manifest, Whole};
+use crate::{FragmentError, Manifest};
 
 /// One more read costs about as much as copying and checking this many bytes.
 const READ_BYTES: usize = 3 << 10;
+/// Small sections of a new file share a part, and so a write, of up to this many bytes.
+const JOINED_BYTES: usize = 256 << 10;
 /// What the allocator and a cache add to a copy.
 const ALLOCATIONS: usize = 256;
 
@@ -62,33 +64,62 @@ struct Header {
     edition: Option<Edition>,
 }
 
-pub fn encode(whole: &Whole) -> Vec<u8> {
-    let mut body = Vec::new();
-    let mut section = |bytes: &[u8]| {
-        let offset = body.len() as u64;
-        body.extend_from_slice(bytes);
-        Section {
-            offset,
-            len: bytes.len().try_into().expect("a lane is under 4 GiB"),
-            checksum: xxh3_64(bytes),
+/// The bytes of a file that is being made. They are in parts, since one vector of them would be there twice as it grew.
+#[derive(Default)]
+pub struct Parts(Vec<Vec<u8>>);
+
+impl Parts {
+    pub fn byte_len(&self) -> usize {
+        self.0.iter().map(Vec::len).sum()
+    }
+
+    pub fn in_order(&self) -> &[Vec<u8>] {
+        &self.0
+    }
+
+    fn add_section(&mut self, bytes: &[u8]) -> Section {
+        let (offset, len) = (self.byte_len() as u64, bytes.len().try_into().expect("a lane is under 4 GiB"));
+        match self.0.last_mut().filter(|last| last.len() + bytes.len() <= JOINED_BYTES) {
+            Some(last) => {
+                last.reserve_exact(bytes.len());
+                last.extend_from_slice(bytes);
+            }
+            None => self.0.push(bytes.to_vec()),
         }
-    };
-    let lanes = whole.lanes.iter().filter(|(_, symbols)| !symbols.is_zero());
-    let directory = StoredDirectory::from(whole.directory.clone());
-    let header = Header {
-        name: whole.manifest.name,
-        slot: whole.slot,
-        lines: whole.directory.lines(),
-        zones: whole.directory.len(),
-        digests: whole.manifest.digests,
-        directory: section(&format::encode(&directory)),
-        checks: section(
-            &whole.manifest.checks.iter().flat_map(|check| check.to_le_bytes()).collect::<Vec<_>>(),
-        ),
-        lanes: lanes.map(|(lane, symbols)| (*lane, section(&symbols.to_bytes()))).collect(),
-        edition: whole.manifest.edition.clone(),
-    };
-    [envelope::wrap(HEADER, &header), body].concat()
+        Section { offset, len, checksum: xxh3_64(bytes) }
+    }
+}
+
+/// The sections of a file that is being made.
+pub struct Body {
+    parts: Parts,
+    directory: Section,
+    checks: Section,
+    lanes: Vec<(Lane, Section)>,
+}
+
+impl Body {
+    pub fn new(manifest: &Manifest, directory: &Directory) -> Body {
+        let mut parts = Parts::default();
+        let directory = parts.add_section(&format::encode(&StoredDirectory::from(directory.clone())));
+        let checks = Vec::from_iter(manifest.checks.iter().flat_map(|check| check.to_le_bytes()));
+        Body { directory, checks: parts.add_section(&checks), parts, lanes: Vec::new() }
+    }
+
+    /// In order of lane.
+    pub fn add(&mut self, lane: Lane, symbols: &Packed) {
+        if !symbols.is_zero() {
+            self.lanes.push((lane, self.parts.add_section(&symbols.to_bytes())));
+        }
+    }
+
+    pub fn into_file(self, manifest: Manifest, slot: Slot, of: &Directory) -> Parts {
+        let (Body { mut parts, directory, checks, lanes }, lines, zones) = (self, of.lines(), of.len());
+        let Manifest { name, digests, edition, .. } = manifest;
+        let header = Header { name, slot, lines, zones, digests, directory, checks, lanes, edition };
+        parts.0[0] = [&envelope::wrap(HEADER, &header)[..], &parts.0[0]].concat();
+        parts
+    }
 }
 
 /// What is always in memory of a sealed fragment.
@@ -215,9 +246,13 @@ impl SealedFile {
     }
 
     pub fn directory(&self) -> Result<Directory, FragmentError> {
+        self.weighed_directory(Arc::new(drop))
+    }
+
+    pub fn weighed_directory(&self, on_growth: OnGrowth) -> Result<Directory, FragmentError> {
         let bytes = self.section(self.header.directory)?;
         let stored: StoredDirectory = format::decode(&bytes).or(Err(FragmentError::Undecodable))?;
-        stored.unpack(self.header.zones).or(Err(FragmentError::Undecodable))
+        stored.unpack(self.header.zones, on_growth).or(Err(FragmentError::Undecodable))
     }
 
     pub fn checks(&self) -> Result<Vec<u32>, FragmentError> {
@@ -255,8 +290,9 @@ impl SealedFile {
         Ok(Some(whole))
     }
 
-    pub fn lanes(&self) -> Result<Vec<(Lane, Packed)>, FragmentError> {
-        self.header.lanes.iter().map(|&(lane, section)| Ok((lane, self.packed(section)?))).collect()
+    /// Those that are not all zeros.
+    pub fn lanes(&self) -> Vec<Lane> {
+        self.header.lanes.iter().map(|&(lane, _)| lane).collect()
     }
 
     fn packed(&self, section: Section) -> Result<Packed, FragmentError> {

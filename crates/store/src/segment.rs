@@ -12,12 +12,19 @@ use std::sync::Arc;
 use host::{Disk, File};
 
 use crate::envelope::{self, Unreadable};
-use crate::{PIECE, Staged};
+use crate::receipts::LOGGED;
+use crate::{PIECE, Receipt, Staged};
 
 pub const DIR: &str = "log";
 const MARKER_BYTES: usize = 8;
 /// A search reads this much at a time, and passes over what cannot be read.
 const SEARCH_BYTES: u64 = 4096;
+
+/// What a record holds. Its envelope's version tells which.
+pub enum Logged {
+    Piece(Staged),
+    Receipts(Vec<Receipt>),
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Segment {
@@ -40,29 +47,24 @@ impl Segment {
         format!("{DIR}/{:016x}-{:016x}", self.number, u64::from_be_bytes(self.marker))
     }
 
-    /// Of the file that has its name now, which need not be the one that is open.
-    pub fn len_on(self, disk: &dyn Disk) -> io::Result<u64> {
-        disk.open(&self.path())?.len()
-    }
-
     /// Finds every sound record among the file's first `end` bytes. With [`Unreadable::Failed`] there may be more.
     pub fn scan(
         self,
         file: &Arc<dyn File>,
         end: u64,
-        mut found: impl FnMut(Place, Staged),
+        mut found: impl FnMut(Place, Logged),
     ) -> Result<(), Unreadable> {
         let open_at = |offset| {
             let len = envelope::measure(&**file, offset + MARKER_BYTES as u64, end)?;
             let place = Place::new(self, file, offset, len);
-            place.open().map(|staged| (place, staged))
+            place.open_either().map(|logged| (place, logged))
         };
         let (mut offset, mut failed) = (0, false);
         while offset < end {
             match open_at(offset) {
-                Ok((place, staged)) => {
+                Ok((place, logged)) => {
                     offset += place.len as u64;
-                    found(place, staged);
+                    found(place, logged);
                 }
                 Err(why @ Unreadable::Undecodable(_)) => return Err(why),
                 Err(why) => {
@@ -103,8 +105,28 @@ impl Place {
         self.offset + self.len as u64
     }
 
+    /// Whether the file that has its segment's name now, which need not be the one that is open, has got as far as this record.
+    /// An older copy may be as long, with the zeros that were [written ahead](crate::head).
+    pub fn is_reached_on(&self, disk: &dyn Disk) -> io::Result<bool> {
+        let named = disk.open(&self.segment.path())?;
+        // Damage, and errors of reading, are for the record's readers to find.
+        let is_blank = || named.read(MARKER_BYTES, self.offset).is_ok_and(|it| it == [0; MARKER_BYTES]);
+        Ok(self.end() <= named.len()? && !is_blank())
+    }
+
     pub fn open(&self) -> Result<Staged, Unreadable> {
         envelope::unwrap(PIECE, &self.read()?[MARKER_BYTES..])
+    }
+
+    fn open_either(&self) -> Result<Logged, Unreadable> {
+        let bytes = self.read()?;
+        match envelope::check(&bytes[MARKER_BYTES..])? {
+            (version, content) if version == LOGGED.version => {
+                LOGGED.decode(version, content).map(Logged::Receipts)
+            }
+            (version, content) => PIECE.decode(version, content).map(Logged::Piece),
+        }
+        .map_err(Unreadable::Undecodable)
     }
 
     /// The record's envelope, if it is sound.

@@ -1,6 +1,7 @@
 //! Group commit: whatever arrives while the disk syncs one batch of pieces makes the next batch. While batches are
 //! shared, a sync also waits a moment for the pieces that other writers have sent at the same time.
 
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,10 +14,11 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::log::Record;
 use crate::room::check_room;
-use crate::{FragmentError, PIECE, Shared, Staged, Store, StoreError, envelope};
+use crate::{FragmentError, PIECE, Receipt, Shared, Staged, Store, StoreError, envelope};
 
 /// Beyond this the disk is not keeping up, and the sender is better off with another group.
 const MAX_WAITING_BYTES: usize = 48 << 20;
+const MAX_WAITING_RECEIPTS: usize = 1 << 16;
 /// A sync costs as much processor time as several messages, whatever it holds.
 const SYNC_PERIOD: Duration = Duration::from_millis(4);
 
@@ -67,9 +69,13 @@ impl Parcel {
     }
 }
 
+type Waiter = oneshot::Sender<Result<(), StoreError>>;
+
 pub struct Queue {
     records: Vec<(Arc<Record>, Vec<u8>)>,
-    waiters: Vec<oneshot::Sender<Result<(), StoreError>>>,
+    waiters: Vec<Waiter>,
+    receipts: Vec<Receipt>,
+    waiters_for_receipts: Vec<Waiter>,
     bytes: usize,
     writing: bool,
     timetable: Timetable,
@@ -80,7 +86,17 @@ pub struct Queue {
 impl Queue {
     pub fn new(host: &Host) -> Queue {
         let timetable = host.timetable(SYNC_PERIOD);
-        Queue { records: Vec::new(), waiters: Vec::new(), bytes: 0, writing: false, timetable, trouble: None }
+        let (records, waiters, receipts, waiters_for_receipts) = Default::default();
+        Queue {
+            records,
+            waiters,
+            receipts,
+            waiters_for_receipts,
+            bytes: 0,
+            writing: false,
+            timetable,
+            trouble: None,
+        }
     }
 }
 
@@ -105,15 +121,36 @@ impl Store {
         if records.is_empty() {
             return Ok(());
         }
+        self.await_sync(|queue, done| {
+            if queue.bytes <= MAX_WAITING_BYTES {
+                queue.bytes += records.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
+                queue.records.extend(records);
+                queue.waiters.push(done);
+            }
+        })
+        .await
+    }
+
+    /// Returns once the receipts would survive a power loss. They share the sync of the pieces that are put meanwhile.
+    pub async fn put_receipts(&self, receipts: Vec<Receipt>) -> Result<(), StoreError> {
+        if receipts.is_empty() {
+            return Ok(());
+        }
+        self.await_sync(|queue, done| {
+            if queue.receipts.len() <= MAX_WAITING_RECEIPTS {
+                queue.receipts.extend(receipts);
+                queue.waiters_for_receipts.push(done);
+            }
+        })
+        .await
+    }
+
+    /// `join` drops its waiter if the queue is too long.
+    async fn await_sync(&self, join: impl FnOnce(&mut Queue, Waiter)) -> Result<(), StoreError> {
         let (done, outcome) = oneshot::channel();
         let idle = {
             let mut queue = self.0.queue.lock();
-            if queue.bytes > MAX_WAITING_BYTES {
-                return Err(StoreError::Busy);
-            }
-            queue.bytes += records.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
-            queue.records.extend(records);
-            queue.waiters.push(done);
+            join(&mut queue, done);
             !std::mem::replace(&mut queue.writing, true)
         };
         if idle {
@@ -158,11 +195,12 @@ impl Store {
     pub async fn tidy(&self) -> Result<(), StoreError> {
         self.keep_register().await;
         let troubled = self.trouble().is_some();
-        if !std::mem::take(&mut self.0.index.lock().untidy) && !troubled {
+        if !take(&mut self.0.index.lock().untidy) && !troubled {
             return Ok(());
         }
         let shared = self.0.clone();
         let tidy = move || {
+            shared.make_way(0);
             let reclaimed = {
                 let mut log = shared.log.lock();
                 let live = shared.index.lock().records();
@@ -194,23 +232,32 @@ impl Shared {
             let puts = self.host.blocking(move || shared.write_batch()).await;
             let mut queue = self.queue.lock();
             queue.timetable.left(puts, Instant::now().into_std());
-            queue.writing = !queue.records.is_empty();
+            queue.writing = !queue.records.is_empty() || !queue.receipts.is_empty();
             if !queue.writing {
                 return;
             }
         }
     }
 
-    /// Returns how many calls of [`Store::put_all`] shared the sync.
+    /// Returns about how many senders shared the sync.
     fn write_batch(&self) -> usize {
+        let coming = self.queue.lock().bytes;
+        self.make_way(coming);
         // The log stays locked until the records are in the index, so that tidying never takes them for dead.
         let mut log = self.log.lock();
-        let (records, waiters) = {
-            let mut queue = self.queue.lock();
+        let (records, waiters, receipts, waiters_for_receipts) = {
+            let queue = &mut *self.queue.lock();
             queue.bytes = 0;
-            (std::mem::take(&mut queue.records), std::mem::take(&mut queue.waiters))
+            (
+                take(&mut queue.records),
+                take(&mut queue.waiters),
+                take(&mut queue.receipts),
+                take(&mut queue.waiters_for_receipts),
+            )
         };
-        let outcome = log.append(&records);
+        let outcome = log.append(&records, &receipts);
+        let is_crowded_out = outcome == Err(StoreError::Full) && !records.is_empty() && !receipts.is_empty();
+        let of_receipts = if is_crowded_out { log.append(&[], &receipts) } else { outcome.clone() };
         if let Err(error) = &outcome {
             self.queue.lock().trouble = Some(error.clone());
         } else {
@@ -221,9 +268,12 @@ impl Shared {
         let is_in_doubt = log.take_doubt();
         drop(log);
         if is_in_doubt {
+            // A new segment may have nothing but receipts, and then no death of a piece would free it.
+            self.index.lock().untidy |= !receipts.is_empty();
             self.notice_missing_pieces();
         }
-        let puts = waiters.len();
+        let puts = waiters.len().max(waiters_for_receipts.len());
+        waiters_for_receipts.into_iter().for_each(|waiter| drop(waiter.send(of_receipts.clone())));
         waiters.into_iter().for_each(|waiter| drop(waiter.send(outcome.clone())));
         puts
     }

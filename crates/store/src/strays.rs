@@ -10,7 +10,7 @@ use layout::Lane;
 use pack::{Packed, Selection};
 use parking_lot::Mutex;
 
-use crate::sealed::Sealed;
+use crate::fragment::LaneFile;
 use crate::{FragmentError, Shared};
 
 /// A read of more than one line in so many is not worth a look at the directory.
@@ -26,7 +26,7 @@ pub struct Strays {
 impl Strays {
     fn byte_len(&self) -> usize {
         let lanes: usize = self.lanes.lock().iter().map(|(_, lane)| lane.byte_len() + LANE_OVERHEAD).sum();
-        size_of_val(self.lines.words()) + LANE_OVERHEAD + lanes
+        self.lines.byte_len() + LANE_OVERHEAD + lanes
     }
 
     fn lane(&self, lane: Lane) -> Option<Packed> {
@@ -38,19 +38,19 @@ impl Shared {
     /// See [`crate::Fragment::excerpts`].
     pub(crate) fn excerpts(
         &self,
-        sealed: &Sealed,
+        from: LaneFile,
         lanes: &[Lane],
         lines: &Selection,
     ) -> Result<Vec<Packed>, FragmentError> {
-        let are_few = (1..=sealed.extent.lines / FEW_LINES).contains(&lines.count());
-        let strays = are_few.then(|| self.strays(sealed)).transpose()?;
+        let are_few = (1..=from.sealed.extent.lines / FEW_LINES).contains(&lines.count());
+        let strays = are_few.then(|| self.strays(from)).transpose()?;
         let Some(strays) = strays.filter(|strays| strays.lines.covers(lines)) else {
-            return self.read(sealed, |file| {
+            return self.read_lanes(from, |file| {
                 lanes.iter().map(|&lane| Ok(file.lane(lane, Some(lines))?.unwrap_or_default())).collect()
             });
         };
         let keep = |lane| {
-            let symbols = match self.read(sealed, |file| file.lane(lane, Some(&strays.lines)))? {
+            let symbols = match self.read_lanes(from, |file| file.lane(lane, Some(&strays.lines)))? {
                 Some(read) if read.len() < strays.lines.len() => return Ok(read),
                 Some(read) => {
                     let mut symbols = Vec::new();
@@ -60,17 +60,17 @@ impl Shared {
                 None => Packed::default(),
             };
             strays.lanes.lock().push((lane, symbols.clone()));
-            self.caches.strays.keep(sealed.generation, &strays, strays.byte_len());
+            self.caches.strays.keep(from.generation(), &strays, strays.byte_len());
             Ok(symbols)
         };
         lanes.iter().map(|&lane| strays.lane(lane).map_or_else(|| keep(lane), Ok)).collect()
     }
 
-    fn strays(&self, sealed: &Sealed) -> Result<Arc<Strays>, FragmentError> {
-        self.caches.strays.get(sealed.generation).map(Ok).unwrap_or_else(|| {
+    fn strays(&self, of: LaneFile) -> Result<Arc<Strays>, FragmentError> {
+        self.caches.strays.get(of.generation()).map(Ok).unwrap_or_else(|| {
             let strays =
-                Arc::new(Strays { lines: self.directory(sealed)?.strays(), lanes: Mutex::default() });
-            self.caches.strays.keep(sealed.generation, &strays, strays.byte_len());
+                Arc::new(Strays { lines: self.directory(of.sealed)?.strays(), lanes: Mutex::default() });
+            self.caches.strays.keep(of.generation(), &strays, strays.byte_len());
             Ok(strays)
         })
     }

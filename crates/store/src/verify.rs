@@ -79,7 +79,7 @@ impl Store {
 }
 
 /// A segment that has been deleted, or replaced by an older copy, is still read through its open file, but only until a
-/// restart. This finds that out, and remembers how long it has seen each segment to be.
+/// restart. This finds that out, and remembers how far it has seen each segment's records to go.
 struct Lengths<'a>(&'a dyn Disk, BTreeMap<Segment, u64>);
 
 impl Lengths<'_> {
@@ -88,9 +88,9 @@ impl Lengths<'_> {
         for place in &places {
             let len = self.1.entry(place.segment).or_default();
             if *len < place.end() {
-                match place.segment.len_on(self.0).map_err(FragmentError::from) {
-                    Ok(now) => *len = now,
-                    Err(FragmentError::Corrupt) => {}
+                match place.is_reached_on(self.0).map_err(FragmentError::from) {
+                    Ok(true) => *len = place.end(),
+                    Ok(false) | Err(FragmentError::Corrupt) => {}
                     Err(error) => why = error,
                 }
             }
@@ -103,7 +103,8 @@ impl Lengths<'_> {
     }
 
     fn check_all(&mut self, open: &Open) -> Result {
-        open.records().iter().try_for_each(|record| self.check(record))
+        // The last of a segment vouches for the others.
+        open.records().iter().rev().try_for_each(|record| self.check(record))
     }
 }
 

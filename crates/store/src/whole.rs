@@ -44,19 +44,3 @@ pub struct Whole {
     /// In order. Lanes of zeros may be left out.
     pub lanes: Vec<(Lane, Packed)>,
 }
-
-impl Whole {
-    /// Whether the symbols and the directory are those that the encoder made.
-    pub(crate) fn is_authentic(&self) -> bool {
-        let Manifest { name, digests, checks, .. } = &self.manifest;
-        let lanes = self.lanes.iter().map(|(lane, symbols)| (*lane, symbols));
-        self.lanes.is_sorted_by(|a, b| a.0 < b.0)
-            && self.lanes.iter().all(|(lane, symbols)| symbols.len() == self.directory.lane_len(*lane))
-            && [checks.len(), self.directory.appends().count()] == [name.appends as usize; 2]
-            && checks.last() == Some(&check_of(name.digest))
-            && digests.get(usize::from(self.slot.0)).is_some_and(|written| {
-                layout::content_digest(self.slot, &self.directory, lanes)
-                    .is_ok_and(|digest| digest == *written)
-            })
-    }
-}

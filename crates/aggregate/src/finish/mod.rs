@@ -1,5 +1,6 @@
 //! How the values of each aggregate function are made from the states of its measures.
 
+mod contenders;
 mod distinct;
 mod heaviest;
 mod kept;
@@ -14,6 +15,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer};
 use expr::words::{double, flip};
 use expr::{Expr, ValueType};
 
+pub(crate) use self::contenders::Contenders;
 pub use self::kept::Kept;
 pub(crate) use self::kept::join;
 use self::measures::measures_of;
@@ -272,7 +274,11 @@ impl Recipe {
             let count = counts[group];
             Some(Search { rank: rank(group, count)?, count, lo: least[group]?, hi: !greatest[group]? })
         };
-        let searches = (0..counts.len()).map(search).collect();
+        let mut searches = Vec::from_iter((0..counts.len()).map(search));
+        let sketch = page.job.measures[self.measures[0]].sketch_of_ranks();
+        if let Some(place) = page.job.measures.iter().position(|it| Some(it) == sketch.as_ref()) {
+            Search::narrow_all(&mut searches, page.partial.tally(place)?)?;
+        }
         refine(scatter, page.job, self.measures[0], &page.partial.keys, searches).await
     }
 

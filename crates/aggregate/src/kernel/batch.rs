@@ -1,23 +1,29 @@
 //! Evaluates an expression over a batch of stored values, doing as little for each row as it can.
 //!
 //! A column is read in place. An expression of labels, of a narrow range of integers, or of runs is
-//! evaluated once for each value, not for each row.
+//! evaluated once for each value, not for each row. So are the slow parts of any other, by a [`Memo`].
 
 use std::borrow::Cow;
 use std::iter::repeat_n;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use arrow::array::{ArrayRef, AsArray, StringArray};
 use arrow::buffer::NullBuffer;
 use expr::words::{Words, span};
-use expr::{Arithmetic, Expr, Frame, Node, Op, Source, ValueType, holds};
-use layout::{ColumnId, MAX_LABELS, Table, Texts, Values};
+use expr::{Arithmetic, Expr, Frame, Literal, Node, Op, Source, ValueType, holds};
+use layout::{ColumnId, MAX_LABELS, Table, Texts, Type, Values};
 
+use crate::kernel::cast::Cast;
+use crate::kernel::choice::Choice;
 use crate::kernel::group::Namer;
+use crate::kernel::memo::Memo;
 use crate::kernel::probe::{Probe, Sieve};
-use crate::kernel::text::Speller;
-use crate::kernel::words::{indices, named_words};
+use crate::kernel::text::{IPV6, Speller};
+use crate::kernel::words::{indices, words_of_source};
 use crate::{Error, Result};
+
+/// Columns from here on stand for the results of memos, casts and probes. No table has so many.
+pub(crate) const STAND_INS: u16 = u16::MAX - 511;
 
 /// The selected rows of one stripe's slice.
 #[derive(Clone, Debug, Default)]
@@ -49,6 +55,22 @@ impl Batch {
         };
         if fits { Ok(input) } else { Err(Error::Mismatch) }
     }
+
+    pub(crate) fn values(&self, id: ColumnId) -> Result<&Values> {
+        if let Input::Values(values) = self.input(id)? { Ok(values) } else { Err(Error::Mismatch) }
+    }
+
+    /// Some `rows`, which are in order, of some `columns`.
+    pub(crate) fn take(&self, columns: impl IntoIterator<Item = ColumnId>, rows: &[usize]) -> Result<Self> {
+        let take = |id| match self.input(id)? {
+            Input::Values(values) => Ok((id, Input::Values(values.take(rows)?))),
+            Input::Runs { values, ends } => {
+                let ends = ends.iter().map(|&end| rows.partition_point(|&row| row < end as usize) as u32);
+                Ok((id, Input::Runs { values: values.clone(), ends: ends.collect() }))
+            }
+        };
+        Ok(Self { rows: rows.len(), columns: columns.into_iter().map(take).collect::<Result<_>>()? })
+    }
 }
 
 /// Each run's value, once for each of its rows.
@@ -68,10 +90,29 @@ impl Predicate {
         if test.ty == ValueType::Boolean { Program::new(test, table).map(Self) } else { Err(Error::Mismatch) }
     }
 
+    /// The columns that it needs.
+    pub fn columns(&self) -> &[ColumnId] {
+        self.0.read()
+    }
+
     /// If the whole test is one of a string against constants.
     pub fn sieve(&self) -> Option<Sieve> {
         let Program { expr, table, probes, .. } = &self.0;
         probes.iter().find(|probe| expr.as_column() == Some(probe.output))?.sieve(table)
+    }
+
+    /// If only strings on the heap can pass. It tries the test on one IPv4 address, the labels, the empty string and NULL.
+    /// No row may have those, and an error ends a predicate's memos, so the trial has a predicate of its own.
+    pub fn sieve_of_heap(test: &Expr, table: &Arc<Table>) -> Option<Sieve> {
+        let [column] = test.columns()[..] else { return None };
+        let is_text = table.schema.columns().get(usize::from(column.0))?.ty == Type::Varchar;
+        (is_text && test.address_bits(column).ipv4 == 0).then_some(())?;
+        let labels = table.labels.of(column);
+        let tried = (0..labels.len() as u32).map(|label| labels.text(label));
+        let texts = Texts::from_strings(tried.chain([Some("0.0.0.0"), Some(""), None]), labels).ok()?;
+        let batch = Batch { rows: texts.len(), columns: vec![(column, Input::Values(Values::Texts(texts)))] };
+        let passed = Self::new(test, table).ok()?.test(&batch).ok()?;
+        passed.iter().all(|&bits| bits == 0).then(|| Sieve { column, tags: vec![(i64::MIN, IPV6.tag())] })
     }
 
     /// One bit for each row, set where the test is true.
@@ -85,11 +126,24 @@ impl Predicate {
 pub(crate) struct Program {
     expr: Expr,
     table: Arc<Table>,
+    read: Vec<ColumnId>,
     probes: Vec<Probe>,
+    casts: Vec<Cast>,
+    choice: Option<Box<Choice>>,
     /// The columns that are read other than by probes, with their labels once those are needed.
     columns: Vec<(ColumnId, OnceLock<ArrayRef>)>,
     speller: Speller,
+    /// `None` if no part is slow, or once a memo has failed.
+    by_memos: Mutex<Option<Box<ByMemos>>>,
 }
+
+/// The same expression, as its slow parts and the rest.
+struct ByMemos {
+    memos: Vec<Memo>,
+    rest: Program,
+}
+
+type Evaluate = fn(&Frame, &Expr) -> Result<Source>;
 
 impl Program {
     pub fn new(expr: &Expr, table: &Arc<Table>) -> Result<Self> {
@@ -98,31 +152,89 @@ impl Program {
             return Err(Error::Mismatch);
         }
         let mut expr = expr.clone();
+        settle_tests_of_null(&mut expr, table);
+        let (expr, mut rest) = (&expr, expr.clone());
+        let memos = Memo::extract(&mut rest, table);
+        let by_memos =
+            (!memos.is_empty()).then(|| Box::new(ByMemos { memos, rest: Self::plain(&rest, table) }));
+        let choice = Choice::new(expr, table).map(Box::new);
+        Ok(Self { by_memos: Mutex::new(by_memos), choice, ..Self::plain(expr, table) })
+    }
+
+    /// With no memos.
+    pub fn plain(expr: &Expr, table: &Arc<Table>) -> Self {
+        Self::with_casts(expr.clone(), expr.columns(), Vec::new(), table)
+    }
+
+    /// Likewise, but it may fail for a row that a `CASE` keeps from the part that fails.
+    pub fn eager(expr: &Expr, table: &Arc<Table>) -> Self {
+        let mut rest = expr.clone();
+        let casts = Cast::extract(&mut rest);
+        Self::with_casts(rest, expr.columns(), casts, table)
+    }
+
+    fn with_casts(mut expr: Expr, read: Vec<ColumnId>, casts: Vec<Cast>, table: &Arc<Table>) -> Self {
         let probes = Probe::extract(&mut expr);
-        let columns = expr.columns().into_iter().filter(is_stored).map(|id| (id, OnceLock::new())).collect();
-        Ok(Self { expr, table: table.clone(), probes, columns, speller: Speller::default() })
+        let stored = expr.columns().into_iter().filter(|id| id.0 < STAND_INS);
+        let columns = stored.map(|id| (id, OnceLock::new())).collect();
+        Self {
+            expr,
+            table: table.clone(),
+            read,
+            probes,
+            casts,
+            choice: None,
+            columns,
+            speller: Speller::default(),
+            by_memos: Mutex::default(),
+        }
     }
 
     pub fn ty(&self) -> ValueType {
         self.expr.ty
     }
 
+    pub fn read(&self) -> &[ColumnId] {
+        &self.read
+    }
+
+    pub fn can_fail(&self) -> bool {
+        self.expr.can_fail()
+    }
+
+    pub fn has_casts(&self) -> bool {
+        !self.casts.is_empty()
+    }
+
     /// If it is just a stored column.
     pub fn as_column(&self) -> Option<ColumnId> {
-        self.expr.as_column().filter(|_| self.probes.is_empty())
+        self.expr.as_column().filter(|id| id.0 < STAND_INS)
     }
 
     pub fn evaluate(&self, batch: &Batch) -> Result<Source> {
-        self.frame(batch)?.evaluate(&self.expr)
+        self.evaluate_by(batch, Frame::evaluate)
     }
 
     /// See [`Frame::for_reading`].
     pub fn for_reading(&self, batch: &Batch) -> Result<Source> {
-        self.frame(batch)?.for_reading(&self.expr)
+        self.evaluate_by(batch, Frame::for_reading)
     }
 
-    fn frame(&self, batch: &Batch) -> Result<Frame> {
-        let mut columns = Vec::new();
+    /// A memo sees rows that a `CASE` may keep from its part, so its error proves nothing. The whole expression then decides.
+    fn evaluate_by(&self, batch: &Batch, evaluate: Evaluate) -> Result<Source> {
+        let mut by_memos = self.by_memos.lock().map_err(|_| Error::Aborted)?;
+        if let Some(ByMemos { memos, rest }) = by_memos.as_deref_mut() {
+            match memos.iter_mut().map(|memo| Ok((memo.output, memo.evaluate(batch)?))).collect::<Result<_>>()
+            {
+                Ok(results) => return evaluate(&rest.frame(batch, results)?, &rest.expr),
+                Err(_) => *by_memos = None,
+            }
+        }
+        evaluate(&self.frame(batch, Vec::new())?, &self.expr)
+    }
+
+    /// With these `columns` beside the stored ones.
+    fn frame(&self, batch: &Batch, mut columns: Vec<(ColumnId, Source)>) -> Result<Frame> {
         for (id, labels) in &self.columns {
             let ty = self.table.schema.column(*id).ty.into();
             let source = match batch.input(*id)? {
@@ -138,6 +250,9 @@ impl Program {
                 }
             };
             columns.push((*id, source));
+        }
+        for cast in &self.casts {
+            columns.push((cast.output, Source::Plain(cast.addresses(batch, &self.table)?)));
         }
         for probe in &self.probes {
             columns.push((probe.output, Source::Plain(Arc::new(probe.test(batch, &self.table)?))));
@@ -230,12 +345,41 @@ impl Program {
                 }
             });
         }
-        match self.evaluate(batch)? {
-            Source::Plain(array) => named_words(&array, ty, namer),
-            Source::Coded { codes, dictionary } => {
-                Ok(named_words(&dictionary, ty, namer)?.take(codes.values()))
+        if let Some(choice) = &mut self.choice {
+            return choice.words(batch, namer);
+        }
+        let by_memos = self.by_memos.get_mut().map_err(|_| Error::Aborted)?;
+        if let Some(ByMemos { memos, rest }) = by_memos.as_deref_mut()
+            && let [memo] = &mut memos[..]
+            && rest.expr.as_column() == Some(memo.output)
+        {
+            match memo.words(batch, namer) {
+                Ok(words) => return Ok(words),
+                Err(_) => *by_memos = None,
             }
         }
+        words_of_source(self.evaluate(batch)?, ty, namer)
+    }
+}
+
+/// A column that has no NULLs need not be read to say so.
+fn settle_tests_of_null(expr: &mut Expr, table: &Table) {
+    let is_never_null = |mut value: &Expr| {
+        if let (Node::Apply(Op::Cast { or_null: false }, _), [from]) = (&value.node, value.operands())
+            && !value.can_fail()
+        {
+            value = from;
+        }
+        value.as_column().is_some_and(|id| !table.schema.column(id).nullable)
+    };
+    match &mut expr.node {
+        Node::Apply(Op::IsNull, operands) if operands.first().is_some_and(is_never_null) => {
+            expr.node = Node::Literal(Literal::Number(0));
+        }
+        Node::Apply(_, operands) => {
+            operands.iter_mut().for_each(|operand| settle_tests_of_null(operand, table))
+        }
+        _ => {}
     }
 }
 

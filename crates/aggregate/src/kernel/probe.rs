@@ -1,16 +1,17 @@
 //! Tests of one column against constants, made on its words or tags. No string is printed, and a long
 //! list is made into a set only once.
 
-use std::net::{IpAddr, Ipv4Addr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use arrow::array::BooleanArray;
-use arrow::buffer::BooleanBuffer;
-use expr::{Address, Comparison, Expr, Inside, Node, Op, Subnet, ValueType, is_inside};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use expr::{Address, Comparison, Expr, Inside, Literal, Node, Op, Subnet, ValueType, is_inside};
 use hashbrown::HashSet;
 use ipnet::IpNet;
 use layout::{ColumnId, Dictionary, Table, TextKey, Texts, Values};
 use memchr::memmem::Finder;
 
+use crate::kernel::batch::STAND_INS;
 use crate::kernel::text::{FIRST_IPV4, IPV6, stored};
 use crate::kernel::words::{each_where, indices};
 use crate::{Batch, Error, Input, Result};
@@ -27,6 +28,12 @@ pub(crate) struct Probe {
 
 enum Test {
     OneOf(Vec<String>),
+    /// Equality with another column of strings.
+    Same(ColumnId),
+    IsNull,
+    Not(Box<Test>),
+    /// A list that also has a NULL, as a subquery's often does. What is not in it is unknown.
+    OrNull(Box<Test>),
     Texts {
         addresses: HashSet<i64>,
         others: HashSet<Box<[u8]>>,
@@ -101,10 +108,20 @@ impl Probe {
                 or_on_heap(ipv4_tags(network, how)?, &|text| is_inside(text, network, how))?
             }
             Test::Octets { prefix, tags } => or_on_heap(*tags, &|text| text.starts_with(prefix))?,
-            Test::Texts { .. } | Test::Words(_) | Test::Contains(_) => return None,
+            _ => return None,
         };
         tags.dedup();
         Some(Sieve { column: self.column, tags })
+    }
+
+    pub fn takes(expr: &Expr) -> bool {
+        match (&expr.node, expr.operands()) {
+            // It spares a long list the making of its set.
+            (Node::Apply(Op::In, _), [subject, list @ ..]) if subject.ty == ValueType::Varchar => {
+                subject.as_column().is_some() && list.iter().all(|item| matches!(item.node, Node::Literal(_)))
+            }
+            _ => Test::of(expr).is_some(),
+        }
     }
 
     /// Takes such tests out of `expr`.
@@ -125,7 +142,22 @@ impl Probe {
     }
 
     pub fn test(&self, batch: &Batch, table: &Table) -> Result<BooleanArray> {
-        let texts = match (batch.input(self.column)?, &self.test) {
+        self.put(&self.test, batch, table)
+    }
+
+    fn put(&self, test: &Test, batch: &Batch, table: &Table) -> Result<BooleanArray> {
+        let texts = match (batch.input(self.column)?, test) {
+            (_, Test::Not(test)) => return Ok(arrow::compute::not(&self.put(test, batch, table)?)?),
+            (_, Test::OrNull(test)) => {
+                let found = expr::holds(&self.put(test, batch, table)?);
+                return Ok(BooleanArray::new(found.clone(), Some(found.into())));
+            }
+            (Input::Values(values), Test::IsNull) => {
+                let nulls =
+                    values.nulls().map_or_else(|| BooleanBuffer::new_unset(batch.rows), |it| !it.inner());
+                return Ok(nulls.into());
+            }
+            (_, &Test::Same(other)) => return are_same([self.column, other], batch, table),
             (Input::Values(Values::Texts(texts)), _) => texts,
             (Input::Values(Values::Words { values, nulls }), Test::Words(words)) => {
                 let found = BooleanBuffer::new(words.among(values).into(), 0, values.len());
@@ -135,7 +167,7 @@ impl Probe {
         };
         let (tags, labels) = (texts.tags(), table.labels.of(self.column));
         let mut found = vec![0; tags.len().div_ceil(64)];
-        match &self.test {
+        match test {
             Test::OneOf(constants) => {
                 for constant in constants {
                     if let TextKey::Tag(wanted) = TextKey::of(constant, labels) {
@@ -150,7 +182,9 @@ impl Probe {
                     }
                 }
             }
-            Test::Words(_) => return Err(Error::Mismatch),
+            Test::Words(_) | Test::Same(_) | Test::IsNull | Test::Not(_) | Test::OrNull(_) => {
+                return Err(Error::Mismatch);
+            }
             Test::Octets { prefix, tags: (first, last) } => {
                 mark(&mut found, tags, |tag| (*first <= tag) & (tag <= *last));
                 let (first_ipv4, mut text) = (*FIRST_IPV4, String::new());
@@ -225,8 +259,35 @@ impl Test {
         let (Node::Apply(op, _), [subject, constants @ ..]) = (&expr.node, expr.operands()) else {
             return None;
         };
+        let is_null = |item: &Expr| item.node == Node::Literal(Literal::Null);
+        if *op == Op::In && subject.unwidened().as_column().is_some() && constants.iter().any(is_null) {
+            let others = [subject].into_iter().chain(constants.iter().filter(|item| !is_null(item)));
+            let (column, test) = Self::of(&Expr::apply(expr.ty, Op::In, others.cloned().collect()))?;
+            return Some((column, Self::OrNull(test.into())));
+        }
         let source = subject.unwidened();
-        let column = source.as_column()?;
+        if let (Op::Compare(Comparison::Greater | Comparison::NotEqual), [zero]) = (op, constants)
+            && let (Some(("strpos", [text, wanted])), Some(0)) = (source.as_call(), zero.as_number())
+        {
+            let wanted = wanted.as_text().filter(|wanted| !wanted.is_empty())?;
+            return Some((text.as_column().filter(|id| id.0 < STAND_INS)?, Self::Contains(wanted.into())));
+        }
+        let column = source.as_column().filter(|id| id.0 < STAND_INS)?;
+        if source.ty == ValueType::Varchar {
+            match (op, constants) {
+                (Op::IsNull, []) => return Some((column, Self::IsNull)),
+                (&Op::Compare(how @ (Comparison::Equal | Comparison::NotEqual)), [other]) => {
+                    let is_stored = |id: &ColumnId| id.0 < STAND_INS && other.ty == source.ty;
+                    let constant = || Some(Self::OneOf(vec![other.as_text()?.to_owned()]));
+                    let equal = other.as_column().filter(is_stored).map(Self::Same).or_else(constant)?;
+                    return Some((
+                        column,
+                        if how == Comparison::Equal { equal } else { Self::Not(equal.into()) },
+                    ));
+                }
+                _ => {}
+            }
+        }
         // A time column may come as runs.
         if *op == Op::In
             && constants.len() > MOST_CONSTANTS
@@ -243,9 +304,7 @@ impl Test {
         let constants: Vec<_> =
             constants.iter().map(|each| each.as_text().map(str::to_owned)).collect::<Option<_>>()?;
         let test = match op {
-            Op::Compare(Comparison::Equal) | Op::In if (1..=MOST_CONSTANTS).contains(&constants.len()) => {
-                Self::OneOf(constants)
-            }
+            Op::In if (1..=MOST_CONSTANTS).contains(&constants.len()) => Self::OneOf(constants),
             Op::In if subject.ty == ValueType::Varchar => {
                 let (mut addresses, mut others, mut ipv6) = (HashSet::new(), HashSet::new(), HashSet::new());
                 for constant in &constants {
@@ -292,6 +351,38 @@ fn ipv4_tags(network: Address, how: Inside) -> Option<(i64, i64)> {
     (how == Inside::OrEqual || v4.prefix_len() < 32).then(|| (tag(v4.network()), tag(v4.broadcast())))
 }
 
+/// An IPv4 address is always its own tag. Anything else may be a label in one column and not in the other.
+fn are_same(columns: [ColumnId; 2], batch: &Batch, table: &Table) -> Result<BooleanArray> {
+    let (Values::Texts(left), Values::Texts(right)) = (batch.values(columns[0])?, batch.values(columns[1])?)
+    else {
+        return Err(Error::Mismatch);
+    };
+    let (first_ipv4, mut found) = (*FIRST_IPV4, vec![0; batch.rows.div_ceil(64)]);
+    let pairs = || left.tags().iter().zip(right.tags());
+    mark(&mut found, &Vec::from_iter(pairs().map(|(&a, &b)| if a == b { a } else { 0 })), |tag| {
+        tag >= first_ipv4
+    });
+    let greater = Vec::from_iter(pairs().map(|(&a, &b)| a.max(b)));
+    let mut printed = [String::new(), String::new()];
+    for row in indices(&greater, |tag| tag < first_ipv4).into_iter().map(|row| row as usize) {
+        let keys = [left, right].map(|texts| stored(texts, row));
+        let is_same = if keys.iter().all(|key| key.tag() < 0) {
+            keys[0] == keys[1]
+        } else {
+            for ((key, column), text) in keys.into_iter().zip(columns).zip(&mut printed) {
+                text.clear();
+                key.write(table.labels.of(column), text)?;
+            }
+            printed[0] == printed[1]
+        };
+        found[row / 64] |= u64::from(is_same) << (row % 64);
+    }
+    Ok(BooleanArray::new(
+        BooleanBuffer::new(found.into(), 0, batch.rows),
+        NullBuffer::union(left.nulls(), right.nulls()),
+    ))
+}
+
 fn mark_containing(bits: &mut [u64], texts: &Texts, labels: &Dictionary, wanted: &str) -> Result<()> {
     let finder = Finder::new(wanted);
     let find = |bytes: &[u8]| finder.find(bytes).map(|start| start..start + wanted.len());
@@ -302,7 +393,28 @@ fn mark_containing(bits: &mut [u64], texts: &Texts, labels: &Dictionary, wanted:
         printed.clear();
         key.write(labels, &mut printed).map(|()| finder.find(printed.as_bytes()).is_some())
     };
-    for (row, &tag) in texts.tags().iter().enumerate().filter(|&(_, &tag)| tag >= IPV6.tag()) {
+    // Most of what is sought is in every address of a family, or in none.
+    let in_every = |digits: &[u8], always| {
+        (wanted == always)
+            .then_some(true)
+            .or((!wanted.bytes().all(|byte| digits.contains(&byte))).then_some(false))
+    };
+    let (in_ipv4, in_ipv6) = (in_every(b"0123456789.", "."), in_every(b"0123456789abcdef:.", ":"));
+    let (tags, first_ipv4, ipv6) = (texts.tags(), *FIRST_IPV4, IPV6.tag());
+    let [all_ipv4, all_ipv6] = [in_ipv4, in_ipv6].map(|found| found == Some(true));
+    let [some_ipv4, some_ipv6] = [in_ipv4, in_ipv6].map(|found| found.is_none());
+    mark(bits, tags, |tag| all_ipv4 & (tag >= first_ipv4) | all_ipv6 & (tag == ipv6));
+    let is_open = |tag| (tag >= 0) & (some_ipv4 | (tag < first_ipv4)) | some_ipv6 & (tag == ipv6);
+    for row in indices(tags, is_open).into_iter().map(|row| row as usize) {
+        let tag = tags[row];
+        // Only an IPv4 address within an IPv6 one is printed with dots.
+        let is_dotless = |octets| Ipv6Addr::from(octets).to_ipv4_mapped().is_none();
+        if tag == ipv6
+            && wanted.contains('.')
+            && matches!(stored(texts, row), TextKey::Ipv6(it) if is_dotless(it))
+        {
+            continue;
+        }
         let found = match by_tag.get_mut(tag as usize) {
             Some(Some(known)) => *known,
             Some(unknown) => *unknown.insert(contains(TextKey::Tag(tag))?),

@@ -5,7 +5,6 @@
 //! behind a mark that no UTF-8 contains. Addresses are printed only in the final answer.
 
 use std::fmt::Write;
-use std::net::Ipv4Addr;
 use std::sync::LazyLock;
 
 use expr::words::{Words, span};
@@ -56,7 +55,7 @@ impl Speller {
             heap.push(labels.text((tag - 1) as u32).unwrap_or_default().as_bytes());
         }
         if !heap.is_empty() {
-            known.extend(namer.names(&std::mem::take(&mut heap)));
+            known.extend(namer.lasting_names(&std::mem::take(&mut heap)));
         }
         let nulls = texts.nulls().cloned();
         if lo >= 0 && hi < known.len() as i64 {
@@ -108,7 +107,7 @@ fn unless_label(key: TextKey, heap: &mut Heap) -> Option<i64> {
 }
 
 #[inline]
-fn marked(octets: &[u8; 16]) -> [u8; 17] {
+pub(crate) fn marked(octets: &[u8; 16]) -> [u8; 17] {
     let mut marked = [IPV6_MARK; 17];
     marked[1..].copy_from_slice(octets);
     marked
@@ -117,7 +116,7 @@ fn marked(octets: &[u8; 16]) -> [u8; 17] {
 /// Prints a word that is its own value, or the bytes that one names.
 pub(crate) fn print(word: i64, named: Option<&[u8]>, out: &mut impl Write) -> Result<()> {
     let key = match named {
-        None => return write!(out, "{}", Ipv4Addr::from_bits(word as u32)).map_err(|_| Error::TooLarge),
+        None => TextKey::Tag(*FIRST_IPV4 + i64::from(word as u32)),
         Some([IPV6_MARK, octets @ ..]) => TextKey::Ipv6(octets.try_into().map_err(|_| Error::Mismatch)?),
         Some(bytes) => TextKey::Opaque(bytes),
     };

@@ -2,7 +2,7 @@
 
 use arrow::array::{Array, ArrayRef, AsArray, Decimal128Array};
 use expr::words::{Words, sortable};
-use expr::{ValueType, comparable, distinguishable};
+use expr::{Source, ValueType, comparable, distinguishable};
 
 use super::group::{Heap, Namer};
 use super::text;
@@ -29,6 +29,18 @@ pub(crate) fn named_words(array: &ArrayRef, ty: ValueType, namer: &mut impl Name
     Ok(Words { values: values.into(), nulls: array.nulls().cloned() })
 }
 
+/// Likewise. Each entry of a dictionary is named once.
+pub(crate) fn words_of_source(
+    source: Source,
+    ty: ValueType,
+    namer: &mut impl Namer,
+) -> Result<Words<'static>> {
+    match source {
+        Source::Plain(array) => named_words(&array, ty, namer),
+        Source::Coded { codes, dictionary } => Ok(named_words(&dictionary, ty, namer)?.take(codes.values())),
+    }
+}
+
 /// Wide decimals as they are, and intervals as their lengths.
 pub(crate) fn wides(array: &ArrayRef) -> Result<Decimal128Array> {
     distinguishable(array)?;
@@ -45,7 +57,7 @@ pub(crate) fn wide(word: i64, named: Option<&[u8]>) -> Result<i128> {
 
 /// Scrambles a word, one to one. Peers must agree on it: they cut pages and fill sketches by it.
 #[inline]
-pub(crate) fn mix(word: u64) -> u64 {
+pub(crate) const fn mix(word: u64) -> u64 {
     let word = word.wrapping_add(0x9e37_79b9_7f4a_7c15);
     let word = (word ^ (word >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     let word = (word ^ (word >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

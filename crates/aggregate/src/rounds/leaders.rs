@@ -14,6 +14,8 @@
 //! more with a threshold, as TPUT does, and after that gives up. Bounds are rounded upward, so all
 //! groups that tie with the last winner are fetched too, and later sort keys can decide.
 //!
+//! If every task has sent the states of all the groups that could win, they are [settled], and nothing is fetched.
+//!
 //! A task may also [screen](super::screen) its rows. What it says is then a bound, and it is asked for exact scores only
 //! if bounds do not do.
 
@@ -23,16 +25,18 @@ use serde::{Deserialize, Serialize};
 use super::pages::light_bytes;
 use super::reach::Reach;
 use super::screen::Weights;
-use super::{Groups, Pager, Question, Reply, Scatter, terse};
+use super::{Groups, Pager, Question, Reply, Scatter, settled, terse};
 use crate::kernel::group::Numberer;
 use crate::kernel::words::indices;
 use crate::state::{State, Total};
-use crate::{Error, Job, Partial, Result};
+use crate::{Error, Job, Kind, Partial, Result};
 
 /// How many groups a task names: at first, for each one wanted, and in the second attempt.
 const LEAST_DEPTH: usize = 1024;
 const DEPTH_PER_WINNER: usize = 16;
 const FULL_DEPTH: usize = 1 << 16;
+/// A task that has left rows unread has a slack for those, and is to add little for its few others.
+const DEPTHS_OF_READ_ROWS: usize = 4;
 /// A merged reply names at most so many times as many.
 const MERGED_DEPTHS: usize = 16;
 const MOST_MERGED: usize = 1 << 19;
@@ -74,7 +78,7 @@ impl Ranking {
     /// Greater comes first. NaN is for what cannot be bounded: sums that are not finite, and NULL
     /// if it comes first, since nothing says whether other tasks have values for that group.
     #[inline]
-    fn score_each(self, partial: &Partial, mut visit: impl FnMut(usize, f64)) -> Result<()> {
+    pub(super) fn score_each(self, partial: &Partial, mut visit: impl FnMut(usize, f64)) -> Result<()> {
         let null = if self.nulls_first { f64::NAN } else { f64::NEG_INFINITY };
         let sign = if self.descending { 1.0 } else { -1.0 };
         let score = |sum: f64, count: u64| if count == 0 { null } else { sign * sum };
@@ -154,7 +158,7 @@ struct Doubts {
 }
 
 /// The `n`th greatest, from 0.
-fn nth_greatest(scores: &[f64], n: usize) -> Option<f64> {
+pub(super) fn nth_greatest(scores: &[f64], n: usize) -> Option<f64> {
     // The nth of a sample is no greater, and rules out most of the rest in one quick pass.
     let floor =
         if scores.len() > 32 * n.max(64) { nth_greatest(&scores[..scores.len() / 8], n) } else { None };
@@ -164,14 +168,54 @@ fn nth_greatest(scores: &[f64], n: usize) -> Option<f64> {
 }
 
 impl Leaders {
+    /// How many groups are wanted, or a few more.
+    pub(super) fn limit(self) -> usize {
+        self.winners.unwrap_or(self.depth / DEPTH_PER_WINNER).min(FULL_DEPTH)
+    }
+
     pub fn answer(self, partial: &Partial, job: &Job) -> Result<Reply> {
-        let is_whole =
-            light_bytes(partial, job) <= if self.is_local { WHOLE_LOCAL_BYTES } else { WHOLE_TASK_BYTES };
+        let most = if self.is_local { WHOLE_LOCAL_BYTES } else { WHOLE_TASK_BYTES };
+        self.answer_for(partial, job, light_bytes(partial, job) <= most, |_| true)
+    }
+
+    /// Of a task that has left rows unread, with these `weights`, each worth a `unit`.
+    pub fn answer_with_unread(
+        self,
+        partial: &Partial,
+        job: &Job,
+        (weights, unit): (&Weights, f64),
+        is_complete: impl Fn(u64) -> bool,
+    ) -> Result<Reply> {
+        if partial.is_empty() {
+            return self.of_unread(weights, unit);
+        }
+        partial.check(job)?;
+        let deeper = Self { depth: self.depth.saturating_mul(DEPTHS_OF_READ_ROWS), ..self };
+        let mut read = deeper.answer_for(partial, job, false, is_complete)?;
+        read.standings.iter_mut().for_each(|standings| standings.ask = self);
+        let partial = std::mem::take(&mut read.partial).filled(job, Kind::is_light);
+        Ok(Reply { partial, ..Reply::merge(vec![read, self.of_unread(weights, unit)?])? })
+    }
+
+    fn answer_for(
+        self,
+        partial: &Partial,
+        job: &Job,
+        is_whole: bool,
+        is_complete: impl Fn(u64) -> bool,
+    ) -> Result<Reply> {
         // A measure that another task takes is sent as that of no rows, which would score as NULL.
         let is_blank = is_whole && !partial.lacks(self.ranking.measure);
-        let standings = if is_blank { self.blank() } else { self.standings(partial, 1)? };
-        let sent: Vec<u32> = (0..if is_whole { partial.len() as u32 } else { 0 }).collect();
-        let partial = partial.take(&sent, |measure| job.measures[measure].kind.is_light())?;
+        let (standings, sifted) = if is_blank { (self.blank(), None) } else { self.standings(partial, 1)? };
+        let is_light = |measure: usize| job.measures[measure].kind.is_light();
+        let partial = if is_whole {
+            partial.take(&Vec::from_iter(0..partial.len() as u32), is_light)?
+        } else {
+            let bytes_each = light_bytes(partial, job) / partial.len().max(1);
+            let mut hashes = self.likeliest(sifted.as_ref().unwrap_or(partial), bytes_each)?;
+            hashes.retain(|&hash| is_complete(hash));
+            settled::with_hashes(partial, hashes, is_light)?
+        };
         Ok(Reply { standings: Some(Standings { is_whole, ..standings }), ..partial.into() })
     }
 
@@ -191,8 +235,8 @@ impl Leaders {
         }
     }
 
-    /// Of all the groups of so many `tasks`.
-    fn standings(self, partial: &Partial, tasks: u64) -> Result<Standings> {
+    /// Of all the groups of so many `tasks`. If keys repeat, also the groups that were [sifted](Self::sift) out.
+    fn standings(self, partial: &Partial, tasks: u64) -> Result<(Standings, Option<Partial>)> {
         let depth = self.depth.saturating_mul((tasks as usize).min(MERGED_DEPTHS));
         let (sifted, rest) = match partial.keys.repeats {
             true => self.sift(partial).map(|(likely, rest)| (Some(likely), rest))?,
@@ -206,7 +250,7 @@ impl Leaders {
         let (named, slack) = podium.finish();
         let hashes =
             contenders.keys.take(&named.iter().map(|&(group, _)| group).collect::<Vec<_>>()).hashes();
-        Ok(Standings {
+        let standings = Standings {
             hashes: hashes.into_iter().map(|hash| hash as i64).collect(),
             excesses: named.iter().map(|&(_, score)| round_up(self.ranking.excess(score, slack))).collect(),
             slack,
@@ -216,11 +260,12 @@ impl Leaders {
             ask: self,
             is_whole: true,
             is_blank: false,
-        })
+        };
+        Ok((standings, sifted))
     }
 
     /// The reply for the rows that a task has left unread.
-    pub fn of_unread(self, weights: &Weights, unit: f64) -> Result<Reply> {
+    fn of_unread(self, weights: &Weights, unit: f64) -> Result<Reply> {
         if weights.hashes.len() != weights.excesses.len() {
             return Err(Error::Mismatch);
         }
@@ -342,7 +387,7 @@ impl Standings {
     }
 
     /// For sending. Extremes may differ only in their last digits, so they stay as they are.
-    fn make_terse(&mut self) {
+    pub fn make_terse(&mut self) {
         let mut order = Vec::from_iter(0..self.hashes.len().min(self.excesses.len()));
         order.sort_by_cached_key(|&named| terse::order_of(self.hashes[named]));
         let adds = self.ask.ranking.adds;
@@ -396,7 +441,7 @@ fn is_blank(reply: &Reply) -> bool {
 /// If its groups cannot be scored, the slack stays infinite.
 fn fill_in(reply: &mut Reply) {
     if let Some(blank) = reply.standings.take_if(|standings| standings.is_blank) {
-        let filled = blank.ask.standings(&reply.partial, blank.tasks);
+        let filled = blank.ask.standings(&reply.partial, blank.tasks).map(|(filled, _)| filled);
         reply.standings = Some(filled.unwrap_or(Standings { is_blank: false, ..blank }));
     }
 }
@@ -440,9 +485,12 @@ pub(super) fn share(reply: &mut Reply, among: usize) {
 }
 
 fn keep_whole_within(reply: &mut Reply, bytes: usize) {
-    if reply.standings.is_some() && reply.partial.bytes() > bytes {
+    let Some(Standings { ask, .. }) = reply.standings else { return };
+    if reply.partial.bytes() > bytes {
         fill_in(reply);
-        reply.partial = Partial::default();
+        let all = &reply.partial;
+        let likeliest = ask.likeliest(all, all.bytes() / all.len().max(1));
+        reply.partial = likeliest.and_then(|it| settled::with_hashes(all, it, |_| true)).unwrap_or_default();
         reply.standings.iter_mut().for_each(|standings| standings.is_whole = false);
     }
 }
@@ -468,6 +516,16 @@ struct Candidates<'a> {
 }
 
 impl Candidates<'_> {
+    /// A score that all winners reach.
+    fn bar(&self, ranking: Ranking, limit: usize) -> Result<f64> {
+        let mut scores = Vec::new();
+        if !self.partial.is_empty() {
+            ranking.score_each(&self.partial, |_, score| scores.push(score))?;
+        }
+        let bar = nth_greatest(&scores, limit - 1).unwrap_or(ranking.absent());
+        Ok(bar - bar.abs() * ROUNDING)
+    }
+
     /// Says whether there was room.
     async fn fetch(&mut self, hashes: impl Iterator<Item = u64>) -> Result<bool> {
         let new: Vec<u64> = hashes.filter(|&hash| self.asked.insert(hash)).collect();
@@ -509,9 +567,21 @@ pub(crate) async fn leaders(
             return Ok(Some(reply.partial));
         };
         let unread = standings.doubts.as_ref().map(|doubts| doubts.slack);
-        if standings.slack == f64::INFINITY
-            || !candidates.fetch(standings.above(standings.least_likely(limit))).await?
-        {
+        if standings.slack == f64::INFINITY {
+            return Ok(None);
+        }
+        let slack = standings.reach.iter().map(Reach::slack).fold(standings.slack, f64::min);
+        if candidates.asked.is_empty() && !reply.partial.is_empty() {
+            reply.partial.check(job)?;
+            candidates.asked.extend(reply.partial.keys.hashes());
+            candidates.partial = reply.partial;
+            let bar = candidates.bar(ranking, limit)?;
+            let is_settled = |hash| candidates.asked.contains(&hash);
+            if slack < bar && standings.above(ranking.excess(bar, slack)).all(is_settled) {
+                return Ok(Some(candidates.partial));
+            }
+        }
+        if !candidates.fetch(standings.above(standings.least_likely(limit))).await? {
             return Ok(None);
         }
         if candidates.partial.is_empty() {
@@ -521,11 +591,7 @@ pub(crate) async fn leaders(
             ask.winners = None;
             continue;
         }
-        let mut scores = Vec::new();
-        ranking.score_each(&candidates.partial, |_, score| scores.push(score))?;
-        let bar = nth_greatest(&scores, limit - 1).unwrap_or(ranking.absent());
-        let bar = bar - bar.abs() * ROUNDING;
-        let slack = standings.reach.iter().map(Reach::slack).fold(standings.slack, f64::min);
+        let bar = candidates.bar(ranking, limit)?;
         let rivals = || standings.above(ranking.excess(bar, slack));
         if slack < bar && (unread.is_none() || rivals().count() < MOST_CANDIDATES / 2) {
             let had_room = candidates.fetch(rivals()).await?;

@@ -5,11 +5,13 @@
 //! all rows, and no round relies on what a certain task said before.
 
 mod leaders;
+mod paged;
 mod pages;
 mod quantile;
 pub(crate) mod ranges;
 mod reach;
 pub(crate) mod screen;
+mod settled;
 mod terse;
 
 use async_trait::async_trait;
@@ -19,6 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use self::leaders::{Leaders, Standings};
 pub(crate) use self::leaders::{Ranking, leaders};
+pub(crate) use self::paged::Paged;
 pub use self::pages::PASS_BYTES;
 use self::pages::{Axis, Hashes, Source};
 pub(crate) use self::pages::{Groups, Pager, at_least};
@@ -270,10 +273,11 @@ impl Reply {
         let source = replies.iter().map(|reply| reply.source).fold(Source::default(), Source::merge);
         let (mut partials, standings): (Vec<_>, Vec<_>) =
             replies.into_iter().map(|reply| (reply.partial, reply.standings)).unzip();
-        let standings = Standings::merge(standings.into_iter().flatten().collect());
-        if standings.as_ref().is_some_and(|standings| !standings.is_whole) {
-            partials.clear();
+        let are_whole = Vec::from_iter(standings.iter().map(|it| it.as_ref().is_none_or(|it| it.is_whole)));
+        if are_whole.contains(&false) {
+            partials = settled::in_common(partials.into_iter().zip(are_whole).collect())?;
         }
+        let standings = Standings::merge(standings.into_iter().flatten().collect());
         let mut merged = Self { partial: Partial::merge(partials)?, cut, source, standings, dealt };
         pages::trim(&mut merged)?;
         leaders::trim(&mut merged);
@@ -284,6 +288,11 @@ impl Reply {
     pub fn share(&mut self, ask: &Ask, among: usize) -> Result<()> {
         leaders::share(self, among);
         pages::share(self, among, ask.page())
+    }
+
+    /// Makes a reply that was merged from leads' fit to be sent on. It forgets nothing.
+    pub fn pack(&mut self) {
+        self.standings.iter_mut().for_each(Standings::make_terse);
     }
 
     /// Makes a cell's reply fit to be one of so many that the root merges.
@@ -332,9 +341,7 @@ impl Locator {
         let Some(State::Tally(mut tally)) = reply.states.into_iter().next() else {
             return Err(Error::Mismatch);
         };
-        for group in &mut tally.groups {
-            *group = (*numbers.get(*group as usize).ok_or(Error::Mismatch)?).into();
-        }
+        tally.renumber(&numbers)?;
         if self.union.len() > self.len {
             tally = tally.take(&(0..self.len as u32).collect::<Vec<_>>(), self.union.len());
         }

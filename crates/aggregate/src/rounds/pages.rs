@@ -10,7 +10,6 @@
 //! the hashes are taken in a few *passes*. In each, a task scans once and keeps only the groups of that pass.
 
 use std::iter::successors;
-use std::ops::Range;
 
 use futures::future::BoxFuture;
 use futures::stream::{FuturesOrdered, StreamExt};
@@ -84,7 +83,7 @@ pub(super) enum Axis {
 }
 
 /// Some groups, by the hashes of their keys. A collision brings along another group, complete.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Groups {
     range: Hashes,
     listed: Option<Vec<[u8; 8]>>,
@@ -175,15 +174,14 @@ fn room(page: usize, bytes: usize, most: usize) -> usize {
     if page == 0 && bytes > most { most / FIRST_PAGE_PARTS } else { most }
 }
 
-/// Of some entries of a tally. A group that it should not have is noticed where the entry is used.
-fn value_hashes(tally: &Tally, entries: Range<usize>, key_hashes: &[u64]) -> Vec<u64> {
-    let of_group = |&group: &i64| key_hashes.get(group as usize).copied().unwrap_or(0);
-    let mut hashes: Vec<u64> = tally.groups[entries.clone()].iter().map(of_group).collect();
-    tally.values.hash_into(entries.start, &mut hashes);
+/// Of the entries of a tally whose groups have been checked.
+fn value_hashes(tally: &Tally, key_hashes: &[u64]) -> Vec<u64> {
+    let mut hashes = Vec::from_iter(tally.groups.iter().map(|&group| key_hashes[group as usize]));
+    tally.values.hash_into(0, &mut hashes);
     hashes
 }
 
-fn check_groups(tally: &Tally, groups: usize) -> Result<()> {
+pub(super) fn check_groups(tally: &Tally, groups: usize) -> Result<()> {
     if tally.groups.iter().all(|&group| (group as usize) < groups) { Ok(()) } else { Err(Error::Mismatch) }
 }
 
@@ -213,20 +211,25 @@ pub(super) fn of_values(
     values: Hashes,
     page: usize,
 ) -> Result<Reply> {
-    let (tally, key_hashes) = (partial.tally(measure)?, partial.keys.hashes());
-    let (len, mut last) = (tally.groups.len(), values.last);
-    let mut wanted = vec![false; partial.len()];
-    groups.select(&partial.keys).into_iter().for_each(|(group, _)| wanted[group as usize] = true);
-
-    let fingerprints = tally.fingerprints.get(len, |entries| value_hashes(tally, entries, &key_hashes));
-    let mut likely = indices(fingerprints, |fingerprint| values.may_contain(fingerprint));
-    likely.retain(|&entry| wanted.get(tally.groups[entry as usize] as usize) != Some(&false));
+    let (tally, mut last) = (partial.tally(measure)?, values.last);
+    let wanted = tally.paged.get(partial, tally, groups)?;
+    let mut likely = indices(&wanted.fingerprints, |fingerprint| values.may_contain(fingerprint));
+    let bytes_each = tally.bytes() / tally.groups.len().max(1);
+    let room = room(page, likely.len() * bytes_each, TASK_BYTES);
+    // What is surely beyond the page's end is not copied.
+    let most = (room / bytes_each.max(1)).max(1);
+    if most < likely.len() {
+        let mut theirs = Vec::from_iter(likely.iter().map(|&place| wanted.fingerprints[place as usize]));
+        let greatest = *theirs.select_nth_unstable(most).1;
+        likely.retain(|&place| wanted.fingerprints[place as usize] <= greatest);
+        last = last.min(Fingerprints::last_hash(greatest));
+    }
+    if let Some(entries) = &wanted.entries {
+        likely.iter_mut().for_each(|place| *place = entries[*place as usize]);
+    }
     let likely = tally.entries(&likely);
-    check_groups(&likely, partial.len())?;
-    let hashes = value_hashes(&likely, 0..likely.groups.len(), &key_hashes);
+    let hashes = value_hashes(&likely, &wanted.key_hashes);
     let chosen: Vec<_> = (0..).zip(hashes).filter(|&(_, hash)| values.contains(hash)).collect();
-    let bytes_each = tally.bytes() / len.max(1);
-    let room = room(page, chosen.len() * bytes_each, TASK_BYTES);
     let chosen = shorten(chosen, &mut last, bytes_each, room);
     Ok(Reply { cut: Some((Axis::Values, last)), ..partial.only(likely.entries(&chosen)).into() })
 }
@@ -255,7 +258,7 @@ fn cut_to(reply: &mut Reply, room: usize) -> Result<()> {
         Axis::Values => {
             let tally = partial.tally(0)?;
             check_groups(tally, partial.len())?;
-            value_hashes(tally, 0..tally.groups.len(), &partial.keys.hashes())
+            value_hashes(tally, &partial.keys.hashes())
         }
     };
     let counted = (0..).zip(hashes.iter().copied()).filter(|&(_, hash)| hash <= *last).collect();

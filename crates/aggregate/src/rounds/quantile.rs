@@ -2,14 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::pages::check_groups;
 use super::{Locator, Question, Scatter};
-use crate::state::{State, Tallier};
-use crate::{Error, Job, Keys, Partial, Result};
+use crate::state::{State, Tallier, Tally, log_buckets};
+use crate::{Error, Job, Keys, Kind, Measure, Partial, Result};
 
 /// The groups in one round share so many buckets, within these limits for each.
 const BUCKETS_IN_ALL: u64 = 1 << 16;
 const FEWEST_BUCKETS: u64 = 16;
 const MOST_BUCKETS: u64 = 2048;
+/// A window of so many words is not worth another round.
+const MOST_WORDS: u64 = 8192;
 const MOST_WINDOWS: usize = 8192;
 
 /// Asks for a histogram of one group's values from `lo` to `hi`, in buckets `2^shift` wide.
@@ -31,14 +34,67 @@ pub(crate) struct Search {
 }
 
 impl Search {
-    fn window(self, hash: u64, buckets: u64) -> Window {
+    /// Narrows the `searches` of integers or decimals to one bucket each of their `sketch`, which has the same values.
+    pub fn narrow_all(searches: &mut [Option<Search>], sketch: &Tally) -> Result<()> {
+        check_groups(sketch, searches.len())?;
+        let ranks = Vec::from_iter(searches.iter().map(|search| search.map(|search| search.rank)));
+        let (found, totals) = (sketch.seek(&ranks, &sketch.values.words), sketch.totals(searches.len()));
+        for (group, search) in searches.iter_mut().enumerate() {
+            let Some(search) = search else { continue };
+            let (entry, rank) =
+                found[group].filter(|_| totals[group] == search.count).ok_or(Error::Mismatch)?;
+            let (bucket, count) = (sketch.values.words[entry as usize], sketch.counts[entry as usize]);
+            let (lo, hi) = (search.first_from(bucket), search.first_from(bucket.saturating_add(1)) - 1);
+            let word = |word: i128| i64::try_from(word).ok().filter(|_| lo <= hi).ok_or(Error::Mismatch);
+            *search = Search { rank, count, lo: word(lo)?, hi: word(hi)? };
+        }
+        Ok(())
+    }
+
+    /// The first of its words that is in this bucket or a later one, or else the word after its last.
+    fn first_from(self, bucket: i64) -> i128 {
+        let (mut lo, mut end) = (i128::from(self.lo), i128::from(self.hi) + 1);
+        while lo < end {
+            let middle = lo.midpoint(end).min(end - 1);
+            if log_buckets::of_integer(middle as i64 as f64) < bucket {
+                lo = middle + 1
+            } else {
+                end = middle
+            }
+        }
+        lo
+    }
+
+    /// It may have a `share` of all buckets.
+    fn window(self, hash: u64, share: u64) -> Window {
+        let buckets = share.clamp(FEWEST_BUCKETS, MOST_BUCKETS);
         // Only buckets in use are sent, so the last few values can be told apart at once.
-        let shift = if self.count <= buckets {
+        let shift = if self.count <= buckets || self.hi.abs_diff(self.lo) < share.min(MOST_WORDS) {
             0
         } else {
             64 - (self.hi.abs_diff(self.lo) / buckets).leading_zeros()
         };
         Window { hash, lo: self.lo, hi: self.hi, shift }
+    }
+}
+
+impl Measure {
+    /// For one that keeps the values of an exact quantile, a sketch of them that can say where to look.
+    pub(crate) fn sketch_of_ranks(&self) -> Option<Measure> {
+        let is_exact = self.argument.as_ref().is_some_and(|it| it.ty.scale().is_some() && it.ty.fits_word());
+        (self.kind == Kind::Ranks && is_exact).then(|| Measure { kind: Kind::LogBuckets, ..self.clone() })
+    }
+}
+
+impl Job {
+    /// The same job, whose first round also takes the place of its quantiles' first histograms. With keys, the sketches
+    /// could be far larger than the other states.
+    pub(crate) fn with_sketches_of_ranks(mut self) -> Job {
+        let sketches =
+            self.measures.iter().filter(|_| self.keys.is_empty()).filter_map(Measure::sketch_of_ranks);
+        let lacking = Vec::from_iter(sketches.filter(|sketch| !self.measures.contains(sketch)));
+        self.measures.extend(lacking);
+        self
     }
 }
 
@@ -84,9 +140,9 @@ pub(crate) async fn refine(
         // Of groups whose hashes collide, only one is served in a round.
         open.sort_by_key(|&(group, _)| hashes[group]);
         open.dedup_by_key(|&mut (group, _)| hashes[group]);
-        let buckets = (BUCKETS_IN_ALL / open.len() as u64).clamp(FEWEST_BUCKETS, MOST_BUCKETS);
+        let share = BUCKETS_IN_ALL / open.len() as u64;
         let windows: Vec<_> =
-            open.iter().map(|&(group, search)| search.window(hashes[group], buckets)).collect();
+            open.iter().map(|&(group, search)| search.window(hashes[group], share)).collect();
         let ask = Question::Histograms { measure, windows: windows.clone() }.into();
         let tally = locator.tally(scatter.scatter(job, &ask).await?.partial)?;
 

@@ -12,7 +12,9 @@ use expr::{Expr, Numerics, Source, ValueType};
 use layout::{Table, Values};
 
 use super::exact::Exact;
+use super::hopefuls::Hopefuls;
 use super::hyperloglog::{FEW_SKETCHES, HyperLogLog};
+use super::running::add_counts;
 use super::total::Total;
 use super::{Cell, Extreme, Frequent, NumericSum, Ordered, Running, State, States, Tallier, log_buckets};
 use crate::kernel::batch::Program;
@@ -29,6 +31,7 @@ pub struct Accumulator {
     groups: usize,
     /// Of the strings among the extremes.
     extreme_bytes: usize,
+    hopefuls: Hopefuls,
     state: State,
     /// Builds the state, if that is a tally or is made from one.
     tallier: Tallier,
@@ -69,6 +72,42 @@ impl<'a, T: Copy + Default> Rows<'a, T> {
             sum.count += 1;
             add(sum, value);
         });
+    }
+}
+
+impl Rows<'_, i64> {
+    /// The values as integers, if they are so small that a batch's products add up in 128 bits, and there are few `groups`.
+    fn as_wholes(&self, are_doubles: bool, groups: usize) -> Option<Cow<'_, [i64]>> {
+        (4 * groups <= self.values.len() && self.values.len() < 1 << 24).then_some(())?;
+        if !are_doubles {
+            let is_small = self.values.iter().fold(0, |bits, value| bits | (value ^ value >> 63)) >> 51 == 0;
+            return is_small.then_some(Cow::Borrowed(&self.values));
+        }
+        // Adding this rounds a small double, and leaves the integer in the low bits.
+        const ROUNDER: f64 = (3u64 << 51) as f64;
+        let is_whole = |&word: &i64| {
+            let value = double(flip(word));
+            (value.abs() < ROUNDER / 3.0) & (value + ROUNDER - ROUNDER == value)
+        };
+        let whole = |&word: &i64| (double(flip(word)) + ROUNDER).to_bits() as i64 - ROUNDER.to_bits() as i64;
+        let are_whole = |words: &[i64]| words.iter().fold(true, |all, word| all & is_whole(word));
+        self.values.chunks(64).all(are_whole).then(|| self.values.iter().map(whole).collect())
+    }
+
+    /// Adds a term for each row, with one change of each sum.
+    fn add_in_bulk(&self, sums: &mut [Exact], terms: impl Iterator<Item = i128>) {
+        let mut totals = vec![(0i128, 0u64); sums.len()];
+        match &self.groups {
+            None => totals[0] = (terms.sum(), self.values.len() as u64),
+            Some(groups) => groups.iter().zip(terms).for_each(|(&group, term)| {
+                let (total, count) = &mut totals[group as usize];
+                (*total, *count) = (*total + term, *count + 1);
+            }),
+        }
+        for (sum, (total, count)) in sums.iter_mut().zip(totals) {
+            sum.count += count;
+            sum.add_wide(total, 0);
+        }
     }
 }
 
@@ -121,6 +160,7 @@ impl Accumulator {
             total_weight: 0,
             groups: 0,
             extreme_bytes: 0,
+            hopefuls: Hopefuls::default(),
             state: if measure.is_integer_sum() {
                 State::Running(Running::default())
             } else {
@@ -146,19 +186,7 @@ impl Accumulator {
         };
         let ty = argument.ty();
         let words = match (self.kind, &mut self.state) {
-            (kind, State::Extremes(extremes)) if let Some(order) = &self.second => {
-                let [values, keys] = [argument.evaluate(batch)?.decode()?, order.evaluate(batch)?.decode()?];
-                let mut ordered = Ordered::new(&keys, &values)?;
-                for row in 0..batch.rows {
-                    let extreme = &mut extremes[numbers.map_or(0, |groups| groups[row] as usize)];
-                    offer_text(extreme, &mut self.extreme_bytes, ordered.write(row), kind == Kind::Max);
-                }
-                return Ok(());
-            }
-            (kind, State::Extremes(extremes)) => {
-                let values = argument.evaluate(batch)?;
-                return offer(extremes, &mut self.extreme_bytes, values, numbers, kind == Kind::Max);
-            }
+            (_, State::Extremes(_)) => return self.offer(batch, numbers),
             (kind, State::Numerics(sums)) => {
                 let values = argument.for_reading(batch)?.decode()?;
                 return add_numerics(sums, &values, numbers, kind == Kind::Squares);
@@ -195,6 +223,46 @@ impl Accumulator {
         self.add_words(&Rows::new(values, nulls.as_ref(), numbers), ty)
     }
 
+    /// For extremes that are kept as bytes.
+    fn offer(&mut self, batch: &Batch, numbers: Option<&[u32]>) -> Result<()> {
+        let (Some(argument), State::Extremes(extremes)) = (&self.argument, &mut self.state) else {
+            return Err(Error::Mismatch);
+        };
+        let greatest = self.kind == Kind::Max;
+        let column = argument.as_column().filter(|_| argument.ty() == ValueType::Varchar);
+        let hopefuls = match (&mut self.second, column) {
+            // Any row's value may be the one that fails.
+            (Some(order), _)
+                if order.ty().fits_word() && !argument.can_fail() && argument.ty() != ValueType::Interval =>
+            {
+                Some(self.hopefuls.by_order(
+                    &order.words(batch, &mut Hasher)?,
+                    numbers,
+                    self.groups,
+                    greatest,
+                ))
+            }
+            (None, Some(id)) => Some(self.hopefuls.among_texts(batch.values(id)?, numbers)?),
+            _ => None,
+        };
+        let (mut batch, mut numbers) = (Cow::Borrowed(batch), numbers.map(Cow::Borrowed));
+        if let Some(rows) = hopefuls {
+            let read = [argument].into_iter().chain(&self.second).flat_map(Program::read).copied();
+            batch = Cow::Owned(batch.take(read, &rows)?);
+            numbers = numbers.map(|numbers| rows.iter().map(|&row| numbers[row]).collect());
+        }
+        let (values, numbers) = (argument.evaluate(&batch)?, numbers.as_deref());
+        let Some(order) = &self.second else {
+            return offer(extremes, &mut self.extreme_bytes, values, numbers, greatest);
+        };
+        let mut ordered = Ordered::new(&order.evaluate(&batch)?.decode()?, &values.decode()?)?;
+        for row in 0..batch.rows {
+            let extreme = &mut extremes[numbers.map_or(0, |groups| groups[row] as usize)];
+            offer_text(extreme, &mut self.extreme_bytes, ordered.write(row), greatest);
+        }
+        Ok(())
+    }
+
     fn add_words(&mut self, rows: &Rows<i64>, ty: ValueType) -> Result<()> {
         let are_doubles = ty == ValueType::Double;
         let as_double = |word: i64| double(flip(word));
@@ -208,6 +276,13 @@ impl Accumulator {
                 }
             },
             (_, State::Totals(totals)) => rows.fold(totals, Total::add),
+            (kind, State::Exact(sums)) if let Some(wholes) = rows.as_wholes(are_doubles, sums.len()) => {
+                match kind {
+                    Kind::Sum => rows.add_in_bulk(sums, wholes.iter().map(|&whole| whole.into())),
+                    _ => rows
+                        .add_in_bulk(sums, wholes.iter().map(|&whole| i128::from(whole) * i128::from(whole))),
+                }
+            }
             (Kind::Sum, State::Exact(sums)) => {
                 rows.add_exactly(sums, |sum, word| sum.add_double(as_double(word)))
             }
@@ -300,7 +375,7 @@ impl Accumulator {
             Kind::Frequent => Frequent::most_bytes(self.tallier.distinct(), self.groups),
             _ => 0,
         };
-        self.state.bytes() + self.tallier.bytes() + to_come
+        self.state.bytes() + self.tallier.bytes() + self.hopefuls.bytes() + to_come
     }
 
     /// The part of [`Self::bytes`] that is strings. It takes no time to tell.
@@ -326,7 +401,7 @@ fn count(state: &mut State, rows: usize, nulls: Option<&NullBuffer>, groups: Opt
     let State::Counts(counts) = state else { return Err(Error::Mismatch) };
     match groups {
         None => counts[0] += (rows - nulls.map_or(0, NullBuffer::null_count)) as u64,
-        Some(groups) => squeeze(groups, nulls).iter().for_each(|&group| counts[group as usize] += 1),
+        Some(groups) => add_counts(counts, &squeeze(groups, nulls)),
     }
     Ok(())
 }
@@ -350,6 +425,10 @@ fn add_numerics(
 }
 
 fn add_products(sums: &mut [Exact], firsts: Rows<i64>, seconds: &[i64]) {
+    let others = Rows::new(seconds, None, None);
+    if let (Some(a), Some(b)) = (firsts.as_wholes(true, sums.len()), others.as_wholes(true, sums.len())) {
+        return firsts.add_in_bulk(sums, a.iter().zip(&*b).map(|(&a, &b)| i128::from(a) * i128::from(b)));
+    }
     let pair = |(&a, &b): (&i64, &i64)| (double(flip(a)), double(flip(b)));
     let pairs = Rows { values: firsts.values.iter().zip(seconds).map(pair).collect(), groups: firsts.groups };
     pairs.add_exactly(sums, |sum, (a, b)| sum.add_product(a, b));

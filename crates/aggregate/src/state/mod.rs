@@ -5,9 +5,11 @@
 //! but not what is made of them.
 
 mod accumulator;
+mod bins;
 mod exact;
 pub(crate) mod frequent;
 mod grouping;
+mod hopefuls;
 pub(crate) mod hyperloglog;
 mod linear;
 pub(crate) mod log_buckets;

@@ -154,6 +154,19 @@ fn sums_of_few(groups: &[u32], values: &[i64]) -> [[u64; COPIES]; FEW_GROUPS] {
     cells
 }
 
+/// Adds 1 for each row to its group's count, with copies likewise if the groups are few.
+pub(super) fn add_counts(counts: &mut [u64], groups: &[u32]) {
+    if counts.len() > FEW_GROUPS.min(groups.len() / 16) {
+        return groups.iter().for_each(|&group| counts[group as usize] += 1);
+    }
+    let (mut cells, (whole, rest)) = ([[0u64; COPIES]; FEW_GROUPS], groups.as_chunks::<COPIES>());
+    for groups in whole {
+        (0..COPIES).zip(groups).for_each(|(copy, &group)| cells[group as usize % FEW_GROUPS][copy] += 1);
+    }
+    rest.iter().for_each(|&group| counts[group as usize] += 1);
+    counts.iter_mut().zip(cells).for_each(|(count, copies)| *count += copies.iter().sum::<u64>());
+}
+
 #[inline]
 fn total_of(cell: Short) -> Total {
     let [sum, count] = cell.split();
@@ -207,6 +220,15 @@ mod tests {
                 assert_eq!((total.sum(), total.count), (i128::from(value) * i128::from(rows), rows));
             }
         }
+    }
+
+    #[test]
+    fn few_groups_are_counted_as_many_are() {
+        let groups = Vec::from_iter((0..4099).map(|row: u32| row * row % FEW_GROUPS as u32));
+        let (mut few, mut many) = ([1; FEW_GROUPS], [1; FEW_GROUPS + 1]);
+        add_counts(&mut few, &groups);
+        add_counts(&mut many, &groups);
+        assert_eq!(few, many[..FEW_GROUPS]);
     }
 
     #[test]

@@ -6,9 +6,15 @@
 use expr::words::Words;
 use serde::{Deserialize, Serialize};
 
+use super::bins::Bins;
 use super::places;
-use crate::kernel::group::{Column, Fingerprints, Interner, Keys, Numberer, Union};
+use crate::kernel::group::{Column, Interner, Keys, Numberer, Union};
+use crate::rounds::Paged;
 use crate::{Error, Result};
+
+/// A hash table of more entries leaves the cache, so they go to [`Bins`].
+const MOST_HASHED: usize = 1 << 14;
+const FITS: &str = "a tallier is given no more than fits a count";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Tally {
@@ -18,9 +24,8 @@ pub(crate) struct Tally {
     #[serde(with = "crate::wire::counts")]
     pub counts: Vec<u64>,
     pub is_set: bool,
-    /// Of the entries, once their groups' keys are known.
     #[serde(skip)]
-    pub fingerprints: Fingerprints,
+    pub paged: Paged,
 }
 
 impl Tally {
@@ -46,7 +51,7 @@ impl Tally {
             values: self.values.take(entries),
             counts: entries.iter().map(|&entry| self.counts[entry as usize]).collect(),
             is_set: self.is_set,
-            fingerprints: Fingerprints::default(),
+            paged: Paged::default(),
         }
     }
 
@@ -71,12 +76,13 @@ impl Tally {
     /// Each part comes with the new numbers of its groups.
     pub fn merge<'n>(parts: impl IntoIterator<Item = (Self, &'n [u32])>) -> Result<Self> {
         let parts = Vec::from_iter(parts);
+        if parts.iter().map(|(part, _)| part.counts.len()).sum::<usize>() > 2 * MOST_HASHED {
+            return Self::merge_in_bins(parts);
+        }
         let mut union = Union::new(2).expecting(parts.iter().map(|(part, _)| part.counts.len()));
         let (mut counts, mut is_set) = (Vec::new(), false);
         for (mut part, numbers) in parts {
-            for group in &mut part.groups {
-                *group = (*numbers.get(*group as usize).ok_or(Error::Mismatch)?).into();
-            }
+            part.renumber(numbers)?;
             let groups = Column { words: part.groups, ..Column::default() };
             let entries = union.number(&Keys::new(part.counts.len(), vec![groups, part.values]))?;
             counts.resize(union.len(), 0);
@@ -88,6 +94,32 @@ impl Tally {
             }
         }
         Ok(Self::new(union.finish(), counts, is_set))
+    }
+
+    fn merge_in_bins(parts: Vec<(Self, &[u32])>) -> Result<Self> {
+        let (mut bins, mut interner) =
+            (Bins::new(parts.iter().any(|(part, _)| part.is_set)), Interner::default());
+        for (mut part, numbers) in parts {
+            part.renumber(numbers)?;
+            let Self { groups, values: Column { mut words, nulls, heap }, counts, .. } = part;
+            if [groups.len(), words.len()] != [counts.len(); 2] || !nulls.is_empty() {
+                return Err(Error::Mismatch);
+            }
+            heap.rename(&mut words, &mut interner);
+            bins.add(&groups, &words, counts.into_iter())?;
+        }
+        let mut merged = bins.finish()?;
+        merged.values.heap = interner.heap;
+        Ok(merged)
+    }
+
+    /// Gives its groups their new `numbers`.
+    pub fn renumber(&mut self, numbers: &[u32]) -> Result<()> {
+        for group in &mut self.groups {
+            let Some(&number) = numbers.get(*group as usize) else { return Err(Error::Mismatch) };
+            *group = number.into();
+        }
+        Ok(())
     }
 
     /// For each group, the entry that holds its `rank`th value, counting from 1 in the order of
@@ -126,29 +158,53 @@ fn add_counts(entries: &[u32], added: &[u64], counts: &mut [u64]) -> Result<()> 
     Ok(())
 }
 
+/// All that it is given must fit a count together.
 pub(crate) struct Tallier {
     pairs: Numberer,
     counts: Vec<u64>,
     is_set: bool,
+    /// Take the place of those two once they are large.
+    bins: Option<Bins>,
     pub interner: Interner,
 }
 
 impl Default for Tallier {
     fn default() -> Self {
-        Self { pairs: Numberer::new(2), counts: Vec::new(), is_set: false, interner: Interner::default() }
+        Self {
+            pairs: Numberer::new(2),
+            counts: Vec::new(),
+            is_set: false,
+            bins: None,
+            interner: Interner::default(),
+        }
     }
 }
 
 impl Tallier {
-    fn entries(&mut self, groups: &[i64], values: &[i64]) -> Vec<u32> {
+    fn join(&mut self, groups: &[i64], values: &[i64], amounts: impl Iterator<Item = u64>) {
+        if self.pairs.len() > MOST_HASHED && self.pairs.is_hashed() {
+            let [groups, values] = &std::mem::replace(&mut self.pairs, Numberer::new(2)).finish().columns[..]
+            else {
+                unreachable!("pairs have two columns")
+            };
+            let counts = std::mem::take(&mut self.counts).into_iter();
+            self.bins.insert(Bins::new(self.is_set)).add(&groups.words, &values.words, counts).expect(FITS);
+        }
+        if let Some(bins) = &mut self.bins {
+            return bins.add(groups, values, amounts).expect(FITS);
+        }
         let mut entries = Vec::new();
         self.pairs.number(&[Words::dense(groups), Words::dense(values)], values.len(), &mut entries);
         self.counts.resize(self.pairs.len(), 0);
-        entries
+        let (counts, rows) = (&mut self.counts[..], entries.into_iter().zip(amounts));
+        match self.is_set {
+            true => rows.for_each(|(entry, bits)| counts[entry as usize] |= bits),
+            false => rows.for_each(|(entry, count)| counts[entry as usize] += count),
+        }
     }
 
     pub fn add(&mut self, groups: &[i64], values: &[i64]) {
-        self.entries(groups, values).iter().for_each(|&entry| self.counts[entry as usize] += 1);
+        self.join(groups, values, values.iter().map(|_| 1));
     }
 
     /// Names mean nothing outside this task, so each has a block to itself.
@@ -156,32 +212,31 @@ impl Tallier {
         // Names and other words come in no order, so telling them apart is no branch.
         let of_name = move |word: i64| word >> 63 & -i64::from(has_names);
         let blocks = Vec::from_iter(values.iter().map(|&word| word >> (6 & !of_name(word))));
-        let entries = self.entries(groups, &blocks);
-        let counts = &mut self.counts[..];
-        for (entry, &word) in entries.into_iter().zip(values) {
-            counts[entry as usize] |= 1 << (word & 63 & !of_name(word));
-        }
         self.is_set = true;
+        self.join(groups, &blocks, values.iter().map(|&word| 1 << (word & 63 & !of_name(word))));
     }
 
-    /// All weights together must fit a count.
     pub fn add_weighted(&mut self, groups: &[i64], values: &[i64], weights: &[u64]) {
-        self.entries(groups, values)
-            .iter()
-            .zip(weights)
-            .for_each(|(&entry, weight)| self.counts[entry as usize] += weight);
+        self.join(groups, values, weights.iter().copied());
     }
 
+    /// Or more.
     pub fn distinct(&self) -> usize {
-        self.counts.len()
+        self.bins.as_ref().map_or(self.counts.len(), Bins::len)
     }
 
     pub fn bytes(&self) -> usize {
-        self.pairs.bytes() + size_of_val(&self.counts[..]) + self.interner.bytes()
+        self.pairs.bytes()
+            + size_of_val(&self.counts[..])
+            + self.bins.as_ref().map_or(0, Bins::bytes)
+            + self.interner.bytes()
     }
 
     pub fn finish(self) -> Tally {
-        let mut tally = Tally::new(self.pairs.finish(), self.counts, self.is_set);
+        let mut tally = match self.bins {
+            Some(bins) => bins.finish().expect(FITS),
+            None => Tally::new(self.pairs.finish(), self.counts, self.is_set),
+        };
         tally.values.heap = self.interner.heap;
         tally
     }

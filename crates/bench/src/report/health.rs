@@ -10,6 +10,7 @@ pub struct Health {
     pub degraded: u64,
     pub unreadable: u64,
     pub rollups_pending: u64,
+    pub mirrors_pending: u64,
     pub leader: Option<String>,
 }
 

@@ -193,8 +193,13 @@ pub enum FaultKind {
 
 #[derive(Debug, Serialize)]
 pub struct Storage {
+    /// Without the mirrors.
     pub disk_bytes: u64,
     pub csv_bytes: u64,
+    pub mirror_bytes: u64,
+    /// As the latest status had them.
+    pub mirrors_kept: u64,
+    pub mirrors_wanted: u64,
 }
 
 /// In milliseconds. A percentile is a wait that occurred: the one at rank `ceil(p * count)`.

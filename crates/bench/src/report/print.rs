@@ -211,6 +211,12 @@ impl Display for Waits {
 
 impl Display for Storage {
     fn fmt(&self, out: &mut Formatter) -> Result {
-        write!(out, "{:.3} disk bytes a CSV byte", self.disk_bytes as f64 / self.csv_bytes as f64)
+        let &Storage { disk_bytes, csv_bytes, mirror_bytes, mirrors_kept, mirrors_wanted } = self;
+        write!(out, "{:.3} disk bytes a CSV byte", disk_bytes as f64 / csv_bytes as f64)?;
+        if mirrors_wanted > 0 {
+            let more = mirror_bytes as f64 / csv_bytes as f64;
+            write!(out, " and {more:.3} for {mirrors_kept} of {mirrors_wanted} mirrors")?;
+        }
+        Ok(())
     }
 }

@@ -37,7 +37,7 @@ pub use settings::{Settings, Slow};
 use crate::cluster::{Cluster, interruption};
 use crate::crew::{Crew, Machine, Meeting};
 use crate::error::{At, Error};
-use crate::ledger::{Ledger, Page, Receipts};
+use crate::ledger::{self, Ledger, Page, Receipts};
 use crate::load::Loader;
 use crate::logs::World;
 use crate::progress::Progress;
@@ -75,10 +75,21 @@ pub async fn run(settings: &Settings) -> Result<Option<Report>, Error> {
     settings.validate()?;
     let interrupted = interruption();
     let scratch = tempfile::Builder::new().prefix("shardcount-bench-").tempdir().at(&std::env::temp_dir())?;
-    let assembling = Run::assemble(settings, scratch.path(), interrupted.clone());
-    let mut run = interrupted.run_until_cancelled(assembling).await.ok_or(Error::Interrupted)??;
+    let assemble = async |stripe_seconds| {
+        let assembling = Run::assemble(settings, scratch.path(), stripe_seconds, interrupted.clone());
+        interrupted.run_until_cancelled(assembling).await.ok_or(Error::Interrupted)?
+    };
+    let (age_for_a_feed, usual_age) = prepare::stripe_ages(settings, scratch.path())?;
+    let mut run = assemble(age_for_a_feed.or(usual_age)).await?;
 
     let loading = run.load().await?;
+    if age_for_a_feed.is_some() && !interrupted.is_cancelled() {
+        let mishaps = std::mem::take(&mut run.mishaps);
+        run.cluster.stop();
+        drop(run);
+        run = Run { mishaps, ..assemble(usual_age).await? };
+        run.settle().await?;
+    }
     let (loaded_rows, idle) = (run.ledger.rows(), run.idle().await?);
     let timed = run.timed_part().await?;
     let storage = run.storage().await;
@@ -132,10 +143,11 @@ impl Run {
     async fn assemble(
         settings: &Settings,
         scratch: &std::path::Path,
+        stripe_seconds: Option<u32>,
         interrupted: CancellationToken,
     ) -> Result<Run, Error> {
         let progress = Arc::new(Progress::default());
-        let cluster = Arc::new(prepare::cluster(settings, scratch, &progress).await?);
+        let cluster = Arc::new(prepare::cluster(settings, scratch, stripe_seconds, &progress).await?);
         cluster.ask_if_any_is_revoked().await?;
         let meeting = Meeting {
             token: cluster.token(),
@@ -149,7 +161,7 @@ impl Run {
         };
         let mut crew = meeting.hold().await?;
         let mut ledger = match crew.leads() {
-            true => Ledger::open(&cluster.file().with_file_name("bench.ledger"), settings.seed)?,
+            true => Ledger::open(&cluster.file().with_file_name(ledger::FILE), settings.seed)?,
             false => Ledger::default(),
         };
         let card = Card::new(&cluster, crew.door());
@@ -283,8 +295,16 @@ impl Run {
     }
 
     async fn storage(&mut self) -> Storage {
-        let disk_bytes = self.crew.gather(self.cluster.disk_bytes()).await.into_values().sum();
-        Storage { disk_bytes, csv_bytes: self.ledger.csv_bytes() }
+        let machines = self.crew.gather((self.cluster.mirror_bytes(), self.cluster.disk_bytes())).await;
+        let status = self.watch.status();
+        let mirrors = |name: &str| status["mirrors"][name].as_u64().unwrap_or(0);
+        Storage {
+            disk_bytes: machines.values().map(|&(mirrors, all)| all.saturating_sub(mirrors)).sum(),
+            csv_bytes: self.ledger.csv_bytes(),
+            mirror_bytes: machines.values().map(|&(mirrors, _)| mirrors).sum(),
+            mirrors_kept: mirrors("kept"),
+            mirrors_wanted: mirrors("wanted"),
+        }
     }
 
     async fn idle(&mut self) -> Result<Option<Usage>, Error> {

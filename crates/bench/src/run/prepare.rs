@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 
-use super::feed::Feeder;
+use super::feed::{Feeder, STRIPE_SECONDS};
 use super::watch::Pace;
 use super::{Run, Settings, Slow};
 use crate::cluster::{Cluster, can_drag};
 use crate::crew::Crew;
 use crate::error::{At, Error};
-use crate::ledger::Receipts;
+use crate::ledger::{self, Ledger, Receipts};
 use crate::load::{self, Loader};
 use crate::logs::{History, Switches};
 use crate::mix;
@@ -23,9 +23,33 @@ const MOST_SMALL_ROWS: u64 = 10_000_000;
 const SMALL_APPENDS_AT_ONCE: usize = 512;
 const SMALL_APPENDS_OF_A_MACHINE: usize = 8;
 /// Rollups whose number stays the same for this long are not waited for.
-const STUCK_SECONDS: f64 = 10.0;
+const ROLLUPS_STUCK_SECONDS: f64 = 10.0;
+/// Mirrors are sent in the background, and take longer.
+const MIRRORS_STUCK_SECONDS: f64 = 60.0;
+/// A feed that takes this much longer than its speed says has other stripes than a real one, if they close by age.
+const TOO_LATE: f64 = 1.1;
 
-pub async fn cluster(settings: &Settings, scratch: &Path, progress: &Progress) -> Result<Cluster, Error> {
+/// The `--stripe-seconds` of each start of the cluster. A new feed is loaded in a start of its own, with stripes that age
+/// as much faster as it is sent.
+pub fn stripe_ages(settings: &Settings, scratch: &Path) -> Result<(Option<u32>, Option<u32>), Error> {
+    if settings.cluster.is_some()
+        || settings.dev_flags.iter().any(|flag| flag.starts_with("--stripe-seconds"))
+    {
+        return Ok((None, None));
+    }
+    let ledger = Ledger::open(&settings.dir.as_deref().unwrap_or(scratch).join(ledger::FILE), settings.seed)?;
+    let loaded = (ledger.layers > 0).then_some(ledger.past);
+    let feed = settings.past(loaded, settings.peers)?.feed;
+    let loading = feed.filter(|_| loaded.is_none()).map(|feed| STRIPE_SECONDS.div_ceil(feed.speed));
+    Ok((loading, feed.map(|_| STRIPE_SECONDS)))
+}
+
+pub async fn cluster(
+    settings: &Settings,
+    scratch: &Path,
+    stripe_seconds: Option<u32>,
+    progress: &Progress,
+) -> Result<Cluster, Error> {
     if let Some(path) = &settings.cluster {
         return Cluster::attach(&client::Description::file(path));
     }
@@ -33,6 +57,7 @@ pub async fn cluster(settings: &Settings, scratch: &Path, progress: &Progress) -
         settings.binary.clone().map_or_else(std::env::current_exe, Ok).at(Path::new("this binary"))?;
     let mut flags = settings.dev_flags.clone();
     flags.extend(settings.cell_size.map(|size| format!("--cell-size={size}")));
+    flags.extend(stripe_seconds.map(|seconds| format!("--stripe-seconds={seconds}")));
     let kinds = settings.slow_kinds(settings.rough && can_drag(&binary)?)?;
     let drags = settings.distant || kinds.iter().any(|&kind| kind != Slow::Frozen);
     flags.extend(drags.then(|| "--drag".into()));
@@ -65,12 +90,20 @@ impl Run {
             "Loading {rows} rows with seed {seed} into {peers} peers on {machines} machines"
         ));
         let each = (SMALL_APPENDS_AT_ONCE / machines).max(SMALL_APPENDS_OF_A_MACHINE);
+        let producers = self.crew.me() * each..(self.crew.me() + 1) * each;
         if let Some(feed) = self.ledger.past.feed {
             let mut senders = self.world.senders(feed);
             senders.retain(|sender| self.roster.sender_of(Switches::only(sender.switch)) == self.crew.me());
-            let feeder = Feeder { feed, senders, most_open: each };
+            let feeder = Feeder { feed, senders, producers };
             let feeding = async |loader, crew: &mut Crew| feeder.load(loader, crew).await;
             let fed = self.measure("feed", rows, feeding).await?;
+            let planned = feed.time_to_send(feed.length()).as_secs_f64();
+            if let Some(fed) = fed.as_ref().filter(|fed| fed.usage.seconds > planned * TOO_LATE + 1.0) {
+                let speed = f64::from(feed.speed) * planned / fed.usage.seconds;
+                self.say(format_args!(
+                    "The feed reached a speed of only {speed:.0}, so stripes may have closed early"
+                ));
+            }
             self.resolve_doubts().await?;
             return Ok(Vec::from_iter(fed));
         }
@@ -81,7 +114,6 @@ impl Run {
         }
         let first = (u64::from(layer) << 32) + 1;
         let window = self.settings.load_window.map_or_else(load::usual_window, |rows| rows.max(1) as u32);
-        let producers = self.crew.me() * each..(self.crew.me() + 1) * each;
 
         let bulk = async |loader: Loader, _: &mut Crew| loader.bulk(bulk, window, first).await;
         let bulk = self.measure("bulk load", rows - small_rows, bulk).await?;
@@ -155,16 +187,18 @@ impl Run {
         Ok(Some(loading))
     }
 
-    /// Waits for the work that follows a load: until no rollup is pending or those that are stay so, and the disks have kept their size
+    /// Waits for the work that follows a load: until no rollup or mirror is pending or those that are stay so, and the disks have kept their size
     /// for a second.
-    async fn settle(&mut self) -> Result<(), Error> {
+    pub(super) async fn settle(&mut self) -> Result<(), Error> {
         self.progress.begin("settling", 0);
         let (began, limit) = (Instant::now(), Duration::from_secs(self.settings.settle_limit));
         self.watch.set(Pace::Keen);
         let mut before = 0;
         while self.crew.announce(|| began.elapsed() < limit && !self.interrupted.is_cancelled()).await? {
             let now = self.storage().await.disk_bytes;
-            let pending = rollups_go_on(&self.watch.since(began));
+            let samples = self.watch.since(began);
+            let pending = goes_on(&samples, |it| it.rollups_pending, ROLLUPS_STUCK_SECONDS)
+                || goes_on(&samples, |it| it.mirrors_pending, MIRRORS_STUCK_SECONDS);
             if self.crew.announce(|| !pending && now.abs_diff(before) <= before / 500).await? {
                 return Ok(());
             }
@@ -176,9 +210,8 @@ impl Run {
     }
 }
 
-fn rollups_go_on(samples: &[Health]) -> bool {
+fn goes_on(samples: &[Health], pending: fn(&Health) -> u64, stuck_seconds: f64) -> bool {
     let Some(last) = samples.last() else { return true };
-    let mut unchanged =
-        samples.iter().rev().take_while(|sample| sample.rollups_pending == last.rollups_pending);
-    last.rollups_pending > 0 && !unchanged.any(|sample| last.at_seconds - sample.at_seconds >= STUCK_SECONDS)
+    let mut unchanged = samples.iter().rev().take_while(|sample| pending(sample) == pending(last));
+    pending(last) > 0 && !unchanged.any(|sample| last.at_seconds - sample.at_seconds >= stuck_seconds)
 }

@@ -49,8 +49,8 @@ pub fn sum_up(Sent { rows, attempts, refused, waits_ms }: Sent, seconds: f64, pe
 }
 
 /// The producer and the sequence of one switch's append. The sequence is made from the logs' time, so that it keeps rising
-/// after a feed, and in later runs on the same cluster.
-pub fn identity(append: &Append) -> (String, u64) {
+/// in later runs on the same cluster.
+fn identity(append: &Append) -> (String, u64) {
     (format!("switch-{}", append.switches.first), append.arrival.end as u64 * 2 + append.table as u64)
 }
 

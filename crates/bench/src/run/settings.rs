@@ -7,6 +7,7 @@ use client::Policy;
 use serde::Serialize;
 use serde_json::Value;
 
+use super::feed::steady_speed;
 use crate::error::Error;
 use crate::logs::{Feed, SWITCHES};
 use crate::mix::{Mix, Query, Span};
@@ -14,8 +15,8 @@ use crate::past::{Load, Past};
 
 /// One of Larchmont's cells.
 const LEAST_FEED_SWITCHES: usize = 140;
-/// Any faster, and a cell's busiest hours would fill several stripes side by side, each of a longer time than a real one.
-const USUAL_FEED_SPEED: u32 = 10;
+/// For a cluster that runs already, whose cores are not known.
+const CAUTIOUS_FEED_SPEED: u32 = 10;
 
 #[derive(Clone, Debug, clap::Args, Serialize)]
 pub struct Settings {
@@ -67,7 +68,7 @@ pub struct Settings {
     /// How many switches send a feed, each 13 rows a second on average [default: one for each peer, and at least 140]
     #[arg(long, value_name = "SWITCHES", value_parser = clap::value_parser!(u16).range(1..=i64::from(SWITCHES)), help_heading = "Data")]
     pub feed_switches: Option<u16>,
-    /// How many times faster than in real time a feed is sent. Above 10 it gives other stripes [default: 10]
+    /// How many times faster than in real time a feed is sent. With --cluster, divide its --stripe-seconds by this [default: what the cores keep up with, at most 90; 10 with --cluster]
     #[arg(long, value_name = "TIMES", value_parser = clap::value_parser!(u32).range(1..), help_heading = "Data")]
     pub feed_speed: Option<u32>,
     /// The length of the longest queries, and of a new cluster's history [default: the history's, or a week]
@@ -195,7 +196,7 @@ pub struct Settings {
     /// End the bulk load or the small appends after this long, or a feed that is this late, and go on with the rows that are in
     #[arg(long, value_name = "SECONDS", default_value_t = 3_600, help_heading = "Limits")]
     pub load_limit: u64,
-    /// How long to wait for seals and rollups after loading
+    /// How long to wait for seals, rollups and mirrors after loading
     #[arg(long, value_name = "SECONDS", default_value_t = 300, help_heading = "Limits")]
     pub settle_limit: u64,
     // Off by default, since a run that is cut short cannot be compared with a whole one. Set it where machines' time
@@ -251,9 +252,15 @@ impl Settings {
     /// What the cluster is to hold, given what an earlier run has `loaded`.
     pub(super) fn past(&self, loaded: Option<Past>, peers: usize) -> Result<Past, Error> {
         let past = loaded.unwrap_or_else(|| {
-            let (span, speed) = (self.longest_span(), self.feed_speed.unwrap_or(USUAL_FEED_SPEED));
+            let span = self.longest_span();
             let switches =
                 self.feed_switches.unwrap_or(peers.clamp(LEAST_FEED_SWITCHES, SWITCHES.into()) as u16);
+            let usual = if self.cluster.is_some() {
+                CAUTIOUS_FEED_SPEED
+            } else {
+                steady_speed(switches, crate::cores())
+            };
+            let speed = self.feed_speed.unwrap_or(usual);
             let feed =
                 (self.load == Some(Load::Feed)).then(|| Feed::new(switches, self.rows, span.length(), speed));
             Past { span, feed }

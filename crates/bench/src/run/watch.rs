@@ -102,6 +102,7 @@ fn health(status: &Value) -> Health {
         degraded: count("stripes", "degraded"),
         unreadable: count("stripes", "unreadable"),
         rollups_pending: count("rollups", "pending"),
+        mirrors_pending: count("mirrors", "pending"),
         leader: match &status["catalog"]["leader"] {
             Value::Number(number) => Some(format!("p{number}")),
             other => other.as_str().map(str::to_owned),

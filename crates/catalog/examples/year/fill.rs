@@ -9,11 +9,11 @@ use records::{
     Build, BuildId, CellId, Command, Outcome, Proposal, Run, Sealed, SheetSize, State, View, seats,
 };
 
-/// In a cell, at 1,876 rows a second, if three homes take appends at a time.
-pub const STRIPES_A_DAY: usize = 1113;
+/// In a cell: one of each table for every 15 minutes.
+pub const STRIPES_A_DAY: usize = 192;
 const DAY: i64 = 24 * 60;
-/// One stripe in so many is of the second table, and is closed by its age.
-const SMALL: u64 = 6;
+/// One stripe in so many is of the second table.
+const SMALL: u64 = 2;
 /// Each home loses a member for good so often, in days. A cell has a detour every day.
 const REPLACED_EVERY: usize = 90;
 /// So many stripes in a hundred are moved to even out the load.
@@ -74,7 +74,7 @@ fn a_day(view: &View, dice: &mut Dice, count: usize, days_ago: usize, start: i64
             moves += 1;
         }
         let is_small = dice.below(SMALL) == 0;
-        let rows = if is_small { 2000 + dice.below(30_000) } else { 250_000 + dice.below(70) };
+        let rows = if is_small { 10_000 + dice.below(150_000) } else { 1_000_000 + dice.below(1_000_000) };
         let end = start + (place * DAY as usize / STRIPES_A_DAY) as i64 + dice.below(5) as i64;
         let length = if dice.below(4) == 0 { 5 + dice.below(30) } else { dice.below(DAY as u64) };
         let time = Some(((end - length as i64) * MINUTE, (end + 1) * MINUTE - 1));

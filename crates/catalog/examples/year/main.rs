@@ -1,10 +1,11 @@
-//! The catalog's memory and times with a year of a fleet: 9,000 peers and 26 million stripes. See `journal/volumes.md`.
+//! The catalog's memory and times with 13 months of a fleet: 9,000 peers and 4.9 million stripes. See `journal/volumes.md`.
 //!
 //! `cargo run --release --workspace --example year -- [STRIPES [CELLS]]`
 
 #![allow(clippy::disallowed_methods, reason = "this is outside the peers")]
 
 mod fill;
+mod outage;
 
 use std::hint::black_box;
 use std::time::Instant;
@@ -108,7 +109,8 @@ fn times(state: &State) {
 
 fn main() {
     let mut arguments = std::env::args().skip(1).map(|number| number.parse().expect("a number"));
-    let (stripes, cells) = (arguments.next().unwrap_or(26_000_000), arguments.next().unwrap_or(64usize));
+    let (stripes, cells) =
+        (arguments.next().unwrap_or(64 * 396 * fill::STRIPES_A_DAY), arguments.next().unwrap_or(64usize));
     let mut state = fleet(cells as u32);
     let empty = private_memory();
     (0..cells as u32).for_each(|cell| fill::fill(&mut state, CellId(cell), stripes / cells, NOW));
@@ -132,4 +134,7 @@ fn main() {
     println!("a checkpoint: {:.1} MiB", stored.len() as f64 / MIB);
     time("decoding it", || format::decode::<State>(&stored).is_ok());
     times(&state);
+    for (lost, floor) in [1, 12].into_iter().flat_map(|lost| [(lost, format::V3), (lost, format::V4)]) {
+        outage::repair(state.clone(), lost, floor);
+    }
 }

@@ -1,7 +1,7 @@
 //! Which peers should be the voters: 13 that answer, in as many failure domains as there are, and spread over the zones.
 //!
 //! A voter is replaced only by a learner that has caught up, and in one joint change, so that there are never
-//! fewer than 13. Nothing here does I/O: `chores` takes the steps.
+//! fewer than 13. Sound voters are replaced too, in `turns`. Nothing here does I/O: `chores` takes the steps.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -41,6 +41,8 @@ pub(super) struct Situation<'a> {
     pub members: BTreeMap<PeerId, Member>,
     pub common: &'a Common,
     pub grace: Duration,
+    /// Empty, unless it is time to hand a vote on. Then the voters, those who have served longest first.
+    pub in_turn: Vec<PeerId>,
     /// The order in which to try peers that are otherwise equal.
     pub lot: u64,
 }
@@ -83,6 +85,9 @@ impl Situation<'_> {
         let mut flawed: Vec<_> = voters.iter().map(|voter| (drawback(voter, None), voter.id)).collect();
         flawed.retain(|&(drawback, voter)| drawback > Drawback::default() && voter != self.leader);
         flawed.sort_by_key(|&it| Reverse(it));
+        let in_turn =
+            self.in_turn.iter().filter(|&&it| it != self.leader && voters.iter().any(|voter| voter.id == it));
+        let in_turn = Vec::from_iter(in_turn.filter_map(|&it| Some((drawback(self.info(it)?, None), it))));
         // `None` if its vote is not wanted. Otherwise whom it would replace, if anyone.
         let place_for = |peer: &PeerInfo| match going {
             _ if peer.draining => None,
@@ -90,7 +95,11 @@ impl Situation<'_> {
             _ if peer.stopping => None,
             Some(voter) => Some(Some(voter)),
             None => {
-                flawed.iter().find(|&&(worse, it)| drawback(peer, Some(it)) < worse).map(|&(_, it)| Some(it))
+                let is_as_good = |&&(own, it): &&(Drawback, PeerId)| drawback(peer, Some(it)) <= own;
+                let worse = flawed.iter().find(|&&(worse, it)| drawback(peer, Some(it)) < worse);
+                worse
+                    .or_else(|| in_turn.iter().filter(|_| peer.is_eligible()).find(is_as_good))
+                    .map(|&(_, it)| Some(it))
             }
         };
 
@@ -111,7 +120,18 @@ impl Situation<'_> {
         {
             return Some(Step::HandOver(heir));
         }
-        if !short && going.is_none() && flawed.is_empty() {
+        // A turn is in no hurry, so it waits until all voters answer.
+        let takes_turns = !short
+            && going.is_none()
+            && !in_turn.is_empty()
+            && self.members.values().all(|member| member.silent_for < PRESENT);
+        if takes_turns
+            && self.in_turn.first() == Some(&self.leader)
+            && let Some(heir) = in_turn.iter().rev().map(|&(_, voter)| voter).find(is_heir)
+        {
+            return Some(Step::HandOver(heir));
+        }
+        if !short && going.is_none() && flawed.is_empty() && !takes_turns {
             return None;
         }
         // While voters are short nobody can be marked up, so the mark is only a preference then.
@@ -124,7 +144,8 @@ impl Situation<'_> {
         let beside = |peer: &PeerInfo, except| geography.beside(peer, others(peer.id, except));
         candidates
             .min_by_key(|&(it, instead_of)| {
-                (!it.up, drawback(it, instead_of), beside(it, instead_of), lot(it.id))
+                let turn = in_turn.iter().position(|&(_, voter)| Some(voter) == instead_of);
+                (!it.up, drawback(it, instead_of), turn, beside(it, instead_of), lot(it.id))
             })
             .map(|(it, _)| Step::Enlist(it.id))
     }
@@ -141,6 +162,9 @@ pub fn are_needlessly_crowded(common: &Common, voters: &[PeerId]) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use tokio::time::Instant;
+
+    use super::super::turns::Turns;
     use super::*;
     use crate::{CellId, Condition};
 
@@ -154,6 +178,39 @@ mod tests {
         dead: &[u32],
         change: impl Fn(&mut PeerInfo),
     ) -> Vec<u32> {
+        let common = cluster(&machine_of, dead, change);
+        let member = |peer: PeerId, votes| {
+            let silent_for = Duration::from_secs(if dead.contains(&peer.0) { 60 } else { 0 });
+            (peer, Member { votes, silent_for, caught_up: true })
+        };
+        let members = (0..13).map(|id| member(PeerId(id), true)).collect();
+        let mut now = Situation {
+            leader: PeerId(0),
+            members,
+            common: &common,
+            grace: PRESENT,
+            in_turn: Vec::new(),
+            lot: 0,
+        };
+        for _ in 0..30 {
+            match now.next_step(|_| true) {
+                None => {
+                    assert!(!are_needlessly_crowded(&common, &Vec::from_iter(now.voters())));
+                    return now.voters().map(|voter| machine_of(voter.0)).collect();
+                }
+                Some(Step::HandOver(heir)) => now.leader = heir,
+                Some(Step::Enlist(peer)) => now.members.extend([member(peer, false)]),
+                Some(Step::Promote { learner, instead_of: Some(leaving) }) => {
+                    now.members.remove(&leaving);
+                    now.members.extend([member(learner, true)]);
+                }
+                other => panic!("{other:?} was not called for"),
+            }
+        }
+        panic!("the voters never settle");
+    }
+
+    fn cluster(machine_of: impl Fn(u32) -> u32, dead: &[u32], change: impl Fn(&mut PeerInfo)) -> Common {
         let mut common = Common::default();
         for id in (0..70).map(PeerId) {
             let (address, domain, up) = (String::new(), machine_of(id.0).to_string(), !dead.contains(&id.0));
@@ -173,28 +230,7 @@ mod tests {
             change(&mut peer);
             common.peers.insert(id, Arc::new(peer));
         }
-        let member = |peer: PeerId, votes| {
-            let silent_for = Duration::from_secs(if dead.contains(&peer.0) { 60 } else { 0 });
-            (peer, Member { votes, silent_for, caught_up: true })
-        };
-        let members = (0..13).map(|id| member(PeerId(id), true)).collect();
-        let mut now = Situation { leader: PeerId(0), members, common: &common, grace: PRESENT, lot: 0 };
-        for _ in 0..30 {
-            match now.next_step(|_| true) {
-                None => {
-                    assert!(!are_needlessly_crowded(&common, &Vec::from_iter(now.voters())));
-                    return now.voters().map(|voter| machine_of(voter.0)).collect();
-                }
-                Some(Step::HandOver(heir)) => now.leader = heir,
-                Some(Step::Enlist(peer)) => now.members.extend([member(peer, false)]),
-                Some(Step::Promote { learner, instead_of: Some(leaving) }) => {
-                    now.members.remove(&leaving);
-                    now.members.extend([member(learner, true)]);
-                }
-                other => panic!("{other:?} was not called for"),
-            }
-        }
-        panic!("the voters never settle");
+        common
     }
 
     fn most_on_one(machines: &[u32]) -> usize {
@@ -244,6 +280,58 @@ mod tests {
         let machines = settle_where(|peer| peer.min(20), &[5], fill);
         assert!(most_on_one(&machines) == 1 && machines.contains(&20), "{machines:?}");
         assert!([1, 2, 3, 5].iter().all(|gone| !machines.contains(gone)), "{machines:?}");
+    }
+
+    #[test]
+    fn votes_go_round_one_at_a_time_and_stay_spread_over_the_zones() {
+        let common = cluster(|peer| peer, &[], |it| it.zone = (it.id.0 % 7).to_string().parse().ok());
+        let (start, turn) = (Instant::now(), Duration::from_secs(13 * 60));
+        let member = |votes| Member { votes, silent_for: Duration::ZERO, caught_up: true };
+        let members = (0..13).map(|id| (PeerId(id), member(true))).collect();
+        let mut now = Situation {
+            leader: PeerId(0),
+            members,
+            common: &common,
+            grace: PRESENT,
+            in_turn: Vec::new(),
+            lot: 0,
+        };
+        // What each member has seen since it was enlisted, and when that was.
+        let mut seen = BTreeMap::from_iter(now.voters().map(|voter| (voter, (Turns::new(turn), start))));
+        let (mut served, mut changes_of_leader) = (Vec::new(), 0);
+        for second in 0..20 * turn.as_secs() {
+            let time = start + Duration::from_secs(second);
+            seen.values_mut().for_each(|(turns, _)| turns.observe(now.voters(), time));
+            (now.in_turn, now.lot) = (seen[&now.leader].0.due(now.leader, 70, time), second);
+            match now.next_step(|_| true) {
+                None => {}
+                Some(Step::HandOver(heir)) => (now.leader, changes_of_leader) = (heir, changes_of_leader + 1),
+                Some(Step::Enlist(peer)) => {
+                    now.members.insert(peer, member(false));
+                    seen.insert(peer, (Turns::new(turn), time));
+                }
+                Some(Step::Promote { learner, instead_of: Some(leaving) }) => {
+                    now.members.remove(&leaving);
+                    now.members.insert(learner, member(true));
+                    served.push((leaving, time - seen.remove(&leaving).unwrap().1));
+                }
+                other => panic!("{other:?} was not called for"),
+            }
+            assert!(most_on_one(&Vec::from_iter(now.voters().map(|voter| voter.0 % 7))) <= 2);
+        }
+        assert!(
+            (240..=260).contains(&served.len()) && changes_of_leader <= 20,
+            "{served:?} {changes_of_leader}"
+        );
+        assert!(served.iter().all(|&(_, time)| time < turn * 21 / 10), "{served:?}");
+        assert!(BTreeSet::from_iter(served.iter().map(|&(peer, _)| peer)).len() > 60);
+
+        now.members.retain(|_, member| member.votes);
+        now.in_turn = now.voters().collect();
+        assert!(now.next_step(|_| true).is_some());
+        now.grace = Duration::MAX;
+        now.members.values_mut().next().unwrap().silent_for = PRESENT;
+        assert_eq!(now.next_step(|_| true), None);
     }
 
     #[test]

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Steward;
 use super::choice::{Member, PRESENT, Situation, Step};
+use super::turns::Turns;
 use crate::machine::Voter;
 
 const TICK: Duration = Duration::from_millis(200);
@@ -65,12 +66,15 @@ fn bytes_of(voter: &Voter) -> usize {
 
 impl Steward {
     pub(super) async fn tend(self: Arc<Self>, voter: Arc<Voter>) {
-        let mut term = Term::default();
+        let (mut term, mut turns) = (Term::default(), Turns::new(self.vote_turn));
         loop {
             let tick = Instant::now();
             sleep(TICK).await;
             self.link.host.memory().set_standing(bytes_of(&voter));
             voter.compact().await;
+            if let Some(roster) = self.link.roster() {
+                turns.observe(roster.voters.iter().copied(), Instant::now());
+            }
             // A leader that was frozen itself has no grounds to call others silent.
             if !voter.leads() || !voter.is_in_touch() || tick.elapsed() > TICK + PRESENT {
                 term = Term::default();
@@ -80,7 +84,7 @@ impl Steward {
                 tracing::info!("leading the catalog");
             }
             self.place_newcomers(&voter, &mut term).await;
-            let _ = self.link.within(timing::DECISION, self.mend_voters(&voter, &mut term)).await;
+            let _ = self.link.within(timing::DECISION, self.mend_voters(&voter, &mut term, &turns)).await;
         }
     }
 
@@ -112,7 +116,7 @@ impl Steward {
         }
     }
 
-    async fn mend_voters(&self, voter: &Voter, term: &mut Term) -> Option<()> {
+    async fn mend_voters(&self, voter: &Voter, term: &mut Term, turns: &Turns) -> Option<()> {
         let seated = match voter.seating()? {
             Seating::Settled(seated) => seated,
             Seating::ChangingTo(voters) => {
@@ -148,6 +152,7 @@ impl Steward {
             members: members.collect(),
             common: &common,
             grace,
+            in_turn: turns.due(self.link.me(), common.peers.len(), Instant::now()),
             lot: self.link.host.random(),
         };
         term.dismissed.retain(|_, when| when.elapsed() < PASSED_OVER);

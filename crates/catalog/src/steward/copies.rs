@@ -1,13 +1,13 @@
 //! A proposal that is sent again while the leader is writing it, or just after, shares the first one's receipt.
 //!
 //! The state machine knows a second delivery, so nothing that is forgotten here does harm. But a log that is slow must not be
-//! filled with copies for that very reason.
+//! filled with copies for that very reason. And where an entry takes longer than a hop holds a proposal, only a copy can be answered.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 
 use net::timing;
-use records::{Outcome, Proposal, Receipt};
+use records::{Command, Outcome, Proposal, Receipt};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -30,9 +30,14 @@ pub(super) struct Copies {
     decided: VecDeque<(Instant, u64)>,
 }
 
-/// These come in thousands, and no two of them have one id.
+/// Whether no other proposal has its id. All who show one ticket have that ticket's.
 fn is_tracked(proposal: &Proposal) -> bool {
-    proposal.command.as_commit().is_some() || Lane::of(proposal) == Lane::Upkeep
+    proposal.id != 0 && !matches!(proposal.command, Command::Redeem { .. })
+}
+
+/// Whether its first sending can be refused because a later one has overtaken it.
+fn may_be_overtaken(proposal: &Proposal) -> bool {
+    !proposal.again && (proposal.command.as_commit().is_some() || Lane::of(proposal) == Lane::Upkeep)
 }
 
 impl Copies {
@@ -59,9 +64,9 @@ impl Copies {
     pub fn settle(&mut self, proposal: &Proposal, receipt: Option<Receipt>, now: Instant) {
         let fate = is_tracked(proposal).then(|| self.fates.remove(&proposal.id)).flatten();
         let Some(Fate::BeingWritten(copies)) = fate else { return };
-        // A first sending may have been refused because a later one had overtaken it.
-        let holds_for_all =
-            |(_, verdict): &Receipt| proposal.again || !matches!(verdict, Some(Outcome::Refused(_)));
+        let holds_for_all = |(_, verdict): &Receipt| {
+            !may_be_overtaken(proposal) || !matches!(verdict, Some(Outcome::Refused(_)))
+        };
         if let Some(receipt) = receipt.filter(holds_for_all) {
             copies.into_iter().for_each(|copy| _ = copy.send(receipt));
             self.fates.insert(proposal.id, Fate::Decided(receipt));
@@ -84,8 +89,6 @@ mod tests {
     use layout::{GroupId, Snapshot, StripeId};
     use net::PeerId;
     use records::Refusal;
-
-    use records::Command;
 
     use super::*;
 
@@ -127,6 +130,18 @@ mod tests {
             copies.settle(&report(1, again), receipt, now);
             assert_eq!(copy.try_recv(), shared.ok_or(oneshot::error::TryRecvError::Closed));
             assert_eq!(send(&mut copies, &report(1, true), now).is_some(), shared.is_some());
+        }
+    }
+
+    #[test]
+    fn the_copy_of_a_change_gets_the_first_verdict_whatever_that_is() {
+        for receipt in [DONE, REFUSED] {
+            let (mut copies, now) = (Copies::default(), Instant::now());
+            let change = Proposal::new(1, Snapshot(1), Command::ResumeExpiry);
+            assert!(send(&mut copies, &change, now).is_none());
+            let mut copy = send(&mut copies, &change, now).unwrap();
+            copies.settle(&change, Some(receipt), now);
+            assert_eq!(copy.try_recv(), Ok(receipt));
         }
     }
 

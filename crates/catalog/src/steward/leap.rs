@@ -41,9 +41,15 @@ impl Steward {
         self.link.host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default()
     }
 
+    /// Where the log ended before any leader of this start. After a restore, a power cut may have left an earlier leader's empty
+    /// entry without its leap. An empty entry at the end that this peer's copy lacks counts as such, and loses its number.
+    pub(super) fn end_of_old_log(&self, voter: &Voter) -> Option<Snapshot> {
+        voter.began_before_leaders_after(self.last_term_of_copy.unwrap_or(u64::MAX))
+    }
+
     /// Where the log was before this incarnation could serve, if its numbers have yet to pass it.
     fn end_of_restored_log(&self, voter: &Voter) -> Option<Snapshot> {
-        let (number, end) = (self.link.net.incarnation().0, voter.began_without_leader());
+        let (number, end) = (self.link.net.incarnation().0, self.end_of_old_log(voter));
         voter.replica.read(|state| {
             let numbers = &state.common.lost;
             numbers.must_leap_past(number).then(|| end.unwrap_or(state.snapshot).max(numbers.last_leap()))

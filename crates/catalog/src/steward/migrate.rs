@@ -37,7 +37,7 @@ impl Steward {
         let (host, net) = (&self.link.host, &self.link.net);
         net.keep_out_older_programs();
         let to = net.program().newest;
-        let old_end = voter.began_without_leader().unwrap_or(Snapshot(voter.log_end()));
+        let old_end = self.end_of_old_log(voter).unwrap_or(Snapshot(voter.log_end()));
         let since_1970 = host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
         tracing::info!(%to, %old_end, "migrating the catalog");
         let migrate = Command::Migrate { to, old_end, since_1970, chance: host.random() };

@@ -7,10 +7,12 @@ mod entries;
 mod leap;
 mod migrate;
 mod room;
+mod turns;
 
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use consensus::{Link, Owner};
 use net::PeerId;
@@ -31,6 +33,8 @@ pub(crate) struct Steward {
     pub rooms: Arc<Rooms>,
     /// Held by the one who migrates for all who wait for that.
     pub migrating: tokio::sync::Mutex<()>,
+    pub last_term_of_copy: Option<u64>,
+    pub vote_turn: Duration,
 }
 
 impl Steward {

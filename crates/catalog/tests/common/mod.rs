@@ -77,7 +77,7 @@ impl Peer {
             request: Some(Default::default()),
         };
         match self.propose(Command::Commit(commit)).await? {
-            (_, Outcome::Committed { snapshot, .. }) | (snapshot, Outcome::CommittedAlongside { .. }) => {
+            (_, Outcome::Committed { snapshot, .. } | Outcome::CommittedBefore { snapshot, .. }) => {
                 Ok(snapshot)
             }
             (_, other) => panic!("a commit gave {other:?}"),
@@ -165,6 +165,8 @@ impl Cluster {
         for id in ids {
             let seeds = (0..SEEDS).map(|seed| (PeerId(seed), self.address(seed))).collect();
             let config = Config {
+                last_term_of_copy: None,
+                vote_turn: Duration::ZERO,
                 domain: format!("rack{id}"),
                 cell: None,
                 zone: None,

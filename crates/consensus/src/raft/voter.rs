@@ -11,7 +11,7 @@ use layout::log::EntryId;
 use net::{PeerId, timing};
 use openraft::async_runtime::WatchReceiver;
 use openraft::raft::AppendEntriesRequest;
-use openraft::{Instant, SnapshotPolicy};
+use openraft::{EntryPayload, Instant, SnapshotPolicy};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
@@ -51,6 +51,8 @@ pub struct Voter<S: StateMachine> {
     pub(crate) voting: tokio::sync::Mutex<()>,
     pub(crate) stop: CancellationToken,
     began_without_leader: Option<Snapshot>,
+    /// The terms of the empty entries that its log ended in at its start, the last first.
+    first_empty_terms: Vec<u64>,
 }
 
 impl<S: StateMachine> Voter<S> {
@@ -62,6 +64,8 @@ impl<S: StateMachine> Voter<S> {
         through_leader: bool,
     ) -> io::Result<Arc<Voter<S>>> {
         let began_without_leader = (!through_leader).then(|| Snapshot(image.last().index));
+        let empty = image.entries.iter().rev().take_while(|it| matches!(it.payload, EntryPayload::Blank));
+        let first_empty_terms = empty.map(|it| it.log_id.leader_id.term).collect();
         let stop = link.stop.child_token();
         let (log, writer) = Log::create(&link.host, storage, &image).await?;
         let replica = Replica::new(image.checkpoint);
@@ -106,6 +110,7 @@ impl<S: StateMachine> Voter<S> {
             voting: tokio::sync::Mutex::default(),
             stop,
             began_without_leader,
+            first_empty_terms,
         });
         voter.spawn(voter.clone().hold_elections());
         voter.spawn(voter.clone().oust_stalled_leaders());
@@ -149,6 +154,12 @@ impl<S: StateMachine> Voter<S> {
     /// Where its log ended then, if no leader let it in, as after a blackout.
     pub fn began_without_leader(&self) -> Option<Snapshot> {
         self.began_without_leader
+    }
+
+    /// The same, but for the empty entries at that end whose leaders came after `term`.
+    pub fn began_before_leaders_after(&self, term: u64) -> Option<Snapshot> {
+        let later = self.first_empty_terms.iter().take_while(|&&it| it > term).count();
+        self.began_without_leader.map(|end| Snapshot(end.0 - later as u64))
     }
 
     pub fn leads(&self) -> bool {

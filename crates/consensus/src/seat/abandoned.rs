@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use format::files;
 use layout::log::LOSSES;
+use net::PeerId;
 use tokio::time::{Instant, sleep};
 
 use super::Seat;
@@ -34,6 +35,15 @@ fn is_of_an_undone_recovery(own: &Ledger, heard: &Heard) -> bool {
         && surely_best(&earlier).is_ok()
 }
 
+/// Whether the log shows that its peer was replaced, and the known roster that nine more have been since. Votes go round, so
+/// thousands of a fleet's peers have such a log. After a blackout their surveys would crowd the voters.
+fn is_long_retired(me: PeerId, own: &Ledger, known: &Roster) -> bool {
+    known.index > own.last.index
+        && !known.members.contains_key(&me)
+        && own.voters.last().is_some_and(|heirs| !heirs.contains(&me))
+        && known.voters.iter().filter(|&&voter| own.names(voter)).count() <= LOSSES
+}
+
 impl<S: StateMachine> Seat<S> {
     pub(super) async fn watch_for_abandoned(self: Arc<Self>) {
         let (mut waiting, mut is_merely_old) = (Waiting::default(), false);
@@ -43,7 +53,9 @@ impl<S: StateMachine> Seat<S> {
             is_merely_old &= voter.is_none();
             let is_well = voter
                 .is_some_and(|it| it.is_in_touch() && it.replica.checkpoint().roster().index >= known.index);
-            let Some(own) = self.standing().ledger.filter(|_| !is_well && !is_merely_old) else {
+            let is_in_doubt =
+                |own: &Ledger| !is_well && !is_merely_old && !is_long_retired(self.link.me(), own, &known);
+            let Some(own) = self.standing().ledger.filter(is_in_doubt) else {
                 waiting = Waiting::default();
                 continue;
             };
@@ -113,5 +125,46 @@ impl<S: StateMachine> Seat<S> {
         }
         // Surveys are told what this finds.
         _ = self.own_image().await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use layout::log::ClusterId;
+
+    use super::*;
+    use crate::LogId;
+    use crate::raft::LeaderId;
+    use crate::raft::ids::entry_id;
+    use crate::raft::votes::abstention;
+
+    #[test]
+    fn only_a_voter_that_was_replaced_long_ago_stops_surveying() {
+        // Peer 0's log ends at 100.
+        let is_retired = |in_log: &[Range<u32>], index, voters: Range<u32>| {
+            let last = LogId::new(LeaderId { term: 1, node_id: 0 }, 100);
+            let own = Ledger {
+                vote: abstention(1, PeerId(0)),
+                last,
+                committed: last,
+                reached: entry_id(last, Default::default()),
+                mark: None,
+                voters: in_log.iter().map(|ids| ids.clone().map(PeerId).collect()).collect(),
+                damaged: false,
+            };
+            let voters = Vec::from_iter(voters.map(PeerId));
+            let members = voters.iter().map(|&voter| (voter, String::new())).collect();
+            let known = Roster { cluster: ClusterId(1), index, voters, members, former: Default::default() };
+            is_long_retired(PeerId(0), &own, &known)
+        };
+        let replaced = [0..13, 1..14];
+        assert!(is_retired(&replaced, 200, 10..23));
+        assert!(is_retired(&replaced[1..], 200, 50..63));
+        assert!(!is_retired(&replaced, 200, 9..22), "five of its log's voters still vote");
+        assert!(!is_retired(&replaced, 90, 50..63), "its log is later than the roster");
+        assert!(!is_retired(&replaced[..1], 200, 50..63), "its log may be the living one");
+        assert!(!is_retired(&[20..33, 21..34], 200, 0..13), "it votes again");
     }
 }

@@ -116,11 +116,15 @@ macro_rules! primitives {
             const TYPE: ValueType = $result;
 
             fn collect(call: &Call, mut of_row: impl FnMut(usize) -> Result<Option<Self>>) -> Result<ArrayRef> {
-                let mut array = PrimitiveArray::<$arrow>::builder(call.rows);
-                for row in 0..call.rows {
-                    array.append_option(of_row(row)?.map(|value| $to(value, call.ty)).transpose()?);
+                let (mut values, mut nulls) = (vec![Default::default(); call.rows], None);
+                for (row, place) in values.iter_mut().enumerate() {
+                    match of_row(row)? {
+                        Some(value) => *place = $to(value, call.ty)?,
+                        None => nulls.get_or_insert_with(|| vec![true; call.rows])[row] = false,
+                    }
                 }
-                let data = array.finish().into_data().into_builder().data_type(call.ty.physical()).build()?;
+                let array = PrimitiveArray::<$arrow>::new(values.into(), nulls.map(Into::into));
+                let data = array.into_data().into_builder().data_type(call.ty.physical()).build()?;
                 conform(&arrow::array::make_array(data), call.ty)
             }
         }
@@ -138,7 +142,7 @@ primitives! {
     Time: Parameter::Of(Self::TYPE), ValueType::Time, Time64MicrosecondType,
         |micros, _| Time(micros), |time: Time, _| Ok::<_, Error>(time.0);
     Timestamp: Parameter::Of(Self::TYPE), ValueType::Timestamp, TimestampMicrosecondType,
-        |micros, _| Timestamp(micros), |time: Timestamp, _| time.date().civil().map(|_| time.0);
+        |micros, _| Timestamp(micros), |time: Timestamp, _| time.checked().map(|time| time.0);
     Interval: Parameter::Of(Self::TYPE), ValueType::Interval, IntervalMonthDayNanoType,
         |span, _| Interval::from(span), |span: Interval, _| span.arrow();
 }
@@ -202,9 +206,8 @@ impl<'a> Argument<'a> for Address {
 impl Output for Address {
     const TYPE: ValueType = ValueType::Inet;
 
-    fn collect(call: &Call, mut of_row: impl FnMut(usize) -> Result<Option<Self>>) -> Result<ArrayRef> {
-        let held = (0..call.rows).map(|row| Ok(of_row(row)?.map(|address| address.held(call.ty))));
-        Ok(Arc::new(held.collect::<Result<StringArray>>()?))
+    fn collect(call: &Call, of_row: impl FnMut(usize) -> Result<Option<Self>>) -> Result<ArrayRef> {
+        Address::array((0..call.rows).map(of_row), call.ty)
     }
 }
 

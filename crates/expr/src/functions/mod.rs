@@ -5,6 +5,7 @@
 
 mod addresses;
 mod buckets;
+mod compiled;
 mod fields;
 mod former;
 mod from_char;
@@ -31,6 +32,7 @@ use self::fields::fixed_width;
 use self::kernel::{Call, Overload, Parameter};
 pub(super) use self::strings::lower_case;
 use self::times::stride_micros;
+pub(crate) use self::to_char::grain_of_pattern;
 pub use self::zoned::came_with_version_4;
 use crate::evaluate::Value;
 use crate::{Comparison, Error, Expr, Op, Result, ValueType};
@@ -43,6 +45,7 @@ static OVERLOADS: LazyLock<BTreeMap<&str, Vec<&Overload>>> = LazyLock::new(|| {
         numbers::ALL,
         width_bucket::ALL,
         strings::ALL,
+        strings::LOWER,
         strings::JOINING,
         regex::ALL,
         addresses::ALL,

@@ -8,16 +8,14 @@ use std::iter::Peekable;
 use std::rc::Rc;
 use std::str::{Chars, FromStr};
 
-use regex_automata::meta::Regex;
-use regex_automata::util::{captures::Captures, syntax};
-use regex_automata::{Anchored, Input, MatchKind, Span};
+use regex_automata::util::captures::Captures;
+use regex_automata::{Anchored, Input, Span};
 
+use super::compiled::{Compiled, Wanted};
 use super::kernel::{Overload, overloads};
 use crate::limits::{check_search, check_size, checkpoint};
 use crate::{Error, Result};
 
-/// Matching takes up to the compiled size times the length of the text.
-const MOST_COMPILED_BYTES: usize = 1 << 20;
 const MOST_PATTERN_BYTES: usize = 16 << 10;
 
 pub(super) const ALL: &[Overload] = overloads! {
@@ -40,8 +38,10 @@ struct Pattern {
     is_lazy: bool,
     /// Whether it has alternatives or a repeated group, by which the engines may share a match out differently.
     is_ambiguous: bool,
+    /// Whether the first match that the engine finds is surely the longest: there is no choice but how far one thing repeats.
+    is_first_longest: bool,
     /// By whether case is ignored, and then by whether it looks for the longest match.
-    compiled: [[OnceCell<Result<Regex>>; 2]; 2],
+    compiled: [[OnceCell<Result<Rc<Compiled>>>; 2]; 2],
 }
 
 fn unsupported(what: &str) -> Error {
@@ -55,29 +55,24 @@ fn ignores_case(flags: &str, also: &str) -> Result<bool> {
     }
 }
 
+impl Drop for Pattern {
+    fn drop(&mut self) {
+        Compiled::forget_large();
+    }
+}
+
 impl Pattern {
-    fn regex(&self, ignore_case: bool, longest: bool) -> Result<&Regex> {
-        let compile = || {
-            let kind = if longest { MatchKind::All } else { MatchKind::LeftmostFirst };
-            Regex::builder()
-                .configure(Regex::config().match_kind(kind).nfa_size_limit(Some(MOST_COMPILED_BYTES)))
-                .syntax(syntax::Config::new().case_insensitive(ignore_case).dot_matches_new_line(true))
-                .build(&self.translated)
-                .map_err(|error| match error.size_limit() {
-                    Some(_) => Error::Unsupported("so large a regular expression".into()),
-                    None => Error::Invalid("a regular expression is malformed".into()),
-                })
-        };
+    fn regex(&self, ignore_case: bool, longest: bool) -> Result<&Compiled> {
         self.compiled[usize::from(ignore_case)][usize::from(longest)]
-            .get_or_init(compile)
-            .as_ref()
+            .get_or_init(|| Compiled::of(Wanted { pattern: self.translated.clone(), ignore_case, longest }))
+            .as_deref()
             .map_err(Error::clone)
     }
 
     fn matches(&self, text: &str, flags: &str) -> Result<bool> {
         let regex = self.regex(ignores_case(flags, "")?, false)?;
-        check_search(text, || regex.memory_usage())?;
-        Ok(regex.is_match(text))
+        check_search(text, || regex.size())?;
+        Ok(regex.end(&Input::new(text).earliest(true)).is_some())
     }
 
     /// The matches, from left to right.
@@ -85,14 +80,17 @@ impl Pattern {
         if self.is_lazy {
             return Err(unsupported("taking the text that a lazy quantifier matches"));
         }
-        let (first, longest) = (self.regex(ignore_case, false)?, self.regex(ignore_case, true)?);
-        check_search(text, || first.memory_usage())?;
+        let first = self.regex(ignore_case, false)?;
+        let longest = (!self.is_first_longest).then(|| self.regex(ignore_case, true)).transpose()?;
+        check_search(text, || first.size())?;
         let mut from = Some(0);
         Ok(std::iter::from_fn(move || {
             // Each search may read to the end. Cancelled work stays so, and fails at the evaluator's checkpoint.
             checkpoint(0).ok()?;
-            let start = first.find(Input::new(text).range(from?..))?.start();
-            let end = longest.search_half(&Input::new(text).range(start..).anchored(Anchored::Yes))?.offset();
+            let Span { start, mut end } = first.find(&Input::new(text).range(from?..))?;
+            if let Some(longest) = longest {
+                end = longest.end(&Input::new(text).range(start..).anchored(Anchored::Yes))?;
+            }
             from =
                 if start < end { Some(end) } else { text[end..].chars().next().map(|c| end + c.len_utf8()) };
             Some(Span { start, end })
@@ -101,8 +99,7 @@ impl Pattern {
 
     fn groups(&self, text: &str, found: Span, ignore_case: bool) -> Result<Captures> {
         let regex = self.regex(ignore_case, false)?;
-        let mut groups = regex.create_captures();
-        regex.search_captures(&Input::new(text).span(found).anchored(Anchored::Yes), &mut groups);
+        let groups = regex.groups(&Input::new(text).span(found).anchored(Anchored::Yes));
         if self.is_ambiguous || groups.get_group(0) != Some(found) {
             return Err(unsupported("taking a group's text beside alternatives or repeated groups"));
         }
@@ -112,7 +109,7 @@ impl Pattern {
     /// What the first group matches, or the whole pattern if it has none.
     fn first_group<'a>(&self, text: &'a str) -> Result<Option<&'a str>> {
         let Some(found) = self.all(text, false)?.next() else { return Ok(None) };
-        if self.regex(false, false)?.captures_len() == 1 {
+        if !self.regex(false, false)?.has_groups() {
             return Ok(Some(&text[found]));
         }
         Ok(self.groups(text, found, false)?.get_group(1).map(|group| &text[group]))
@@ -120,7 +117,7 @@ impl Pattern {
 
     fn replace(&self, text: &str, new: &str, flags: &str) -> Result<String> {
         let ignore_case = ignores_case(flags, "g")?;
-        let (mut result, mut copied) = (String::new(), 0);
+        let (mut result, mut copied) = (String::with_capacity(text.len()), 0);
         for found in self.all(text, ignore_case)?.take(if flags.contains('g') { usize::MAX } else { 1 }) {
             result.push_str(&text[copied..found.start]);
             copied = found.end;
@@ -156,10 +153,11 @@ impl FromStr for Pattern {
         }
         let (options, pattern) = pattern.strip_prefix("(?i)").map_or(("", pattern), |rest| ("(?i)", rest));
         let (mut translated, mut is_lazy, mut is_ambiguous) = (options.to_owned(), false, false);
-        let (mut rest, mut last) = (pattern.chars().peekable(), '(');
+        let (mut rest, mut last, mut quantifiers) = (pattern.chars().peekable(), '(', 0);
         while let Some(next) = rest.next() {
             let is_quantifier =
                 "*+?".contains(next) || next == '{' && rest.peek().is_some_and(char::is_ascii_digit);
+            quantifiers += usize::from(is_quantifier);
             is_ambiguous |= next == '|' || is_quantifier && last == ')';
             match next {
                 '?' if last == '*' => is_lazy = true,
@@ -185,7 +183,8 @@ impl FromStr for Pattern {
             };
             last = if is_quantifier { '*' } else { next };
         }
-        Ok(Self { translated, is_lazy, is_ambiguous, compiled: Default::default() })
+        let is_first_longest = !is_ambiguous && quantifiers <= 1;
+        Ok(Self { translated, is_lazy, is_ambiguous, is_first_longest, compiled: Default::default() })
     }
 }
 
@@ -235,4 +234,23 @@ fn named_class(name: &str) -> Result<&'static str> {
         ":space:" => r"[\s]",
         _ => return Err(unsupported(&format!("[{name:.20}]"))),
     })
+}
+
+#[cfg(test)]
+#[test]
+fn a_small_pattern_is_not_kept_once_its_searches_have_learnt_much() {
+    use super::compiled::kept_bytes;
+    let search = |pattern: &str| {
+        let pattern: Pattern = pattern.parse().unwrap();
+        for number in 0..2000u128 {
+            let text = format!("{:b}", number.wrapping_mul(0x9e37_79b9_7f4a_7c15_f39c_c060_5ced_c835));
+            pattern.first_group(&text).unwrap();
+        }
+        kept_bytes()
+    };
+    search("1+$");
+    let small = kept_bytes();
+    assert_eq!(small.len(), 1);
+    assert!(search("[01]*1[01]{14}").iter().any(|&bytes| bytes > 1 << 19));
+    assert_eq!(kept_bytes(), small);
 }

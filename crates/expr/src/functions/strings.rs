@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, StringArray};
+use arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use hashbrown::HashMap;
 
 use super::kernel::{Argument, Call, Output, Overload, Parameter, overloads};
@@ -22,7 +22,6 @@ pub(super) const ALL: &[Overload] = overloads! {
     "chr"(code: i64) -> String = character(code)?.into();
     "to_hex"(n: i64) -> String = hexadecimal(n)?;
 
-    "lower"(text: &str) -> String = in_lower_case(text);
     "upper"(text: &str) -> String =
         if text.is_ascii() { text.to_ascii_uppercase() } else { text.chars().map(upper).collect() };
     "initcap"(text: &str) -> String = capitalise(text);
@@ -41,7 +40,7 @@ pub(super) const ALL: &[Overload] = overloads! {
     "substr"(text: &str, from: i64, count: i64) -> &str = substring(text, from, count)?;
     "substring"(text: &str, from: i64) -> &str = split(text, from.saturating_sub(1)).1;
     "split_part"(text: &str, separator: &str, n: i64) -> &str = part(text, separator, n)?;
-    "strpos"(text: &str, wanted: &str) -> i64 = text.find(wanted).map_or(0, |at| length(&text[..at]) + 1);
+    "strpos"(text: &str, wanted: &str) -> i64 = find(text, wanted).map_or(0, |at| length(&text[..at]) + 1);
     "starts_with"(text: &str, start: &str) -> bool = text.starts_with(start);
     "in_subnet"(address: &str, subnet: Rc<Subnet>) -> bool = subnet.contains_text(address);
 
@@ -56,6 +55,16 @@ pub(super) const ALL: &[Overload] = overloads! {
     "translate"(text: &str, from: Rc<Characters>, to: Rc<Characters>) -> String =
         text.chars().filter_map(|c| from.places.get(&c).map_or(Some(c), |&place| to.list.get(place).copied())).collect();
 };
+
+pub(super) const LOWER: &[Overload] = &[Overload {
+    name: "lower",
+    parameters: &[<&str>::PARAMETER],
+    result: |_| ValueType::Varchar,
+    kernel: |call| {
+        check_size(call.values[0].text_bytes(call.rows))?;
+        lower_case(&call.values[0].array)
+    },
+}];
 
 /// These skip NULLs, and take values of any type.
 pub(super) const JOINING: &[Overload] = &[
@@ -131,7 +140,20 @@ fn length(text: &str) -> i64 {
 
 /// The first `count` characters, and the others.
 fn split(text: &str, count: i64) -> (&str, &str) {
+    let bytes = text.len().min(count.max(0) as usize);
+    if text.as_bytes()[..bytes].is_ascii() {
+        return text.split_at(bytes);
+    }
     text.split_at(text.char_indices().nth(count.max(0) as usize).map_or(text.len(), |(at, _)| at))
+}
+
+/// The standard search takes longer to set up than a short string takes to read.
+#[inline]
+fn find(text: &str, wanted: &str) -> Option<usize> {
+    match wanted.as_bytes() {
+        [byte] if text.len() <= 64 => text.bytes().position(|each| each == *byte),
+        wanted => memchr::memmem::find(text.as_bytes(), wanted),
+    }
 }
 
 fn character(code: i64) -> Result<char> {
@@ -146,6 +168,11 @@ fn hexadecimal(n: i64) -> Result<String> {
 
 pub(crate) fn lower_case(texts: &ArrayRef) -> Result<ArrayRef> {
     let texts = texts.as_string_opt::<i32>().ok_or(Error::Mismatch)?;
+    let (first, bytes) = (texts.value_offsets()[0], texts.value_data());
+    if first == 0 && bytes.len() == texts.value_offsets()[texts.len()] as usize && bytes.is_ascii() {
+        let lowered = bytes.to_ascii_lowercase().into();
+        return Ok(Arc::new(StringArray::try_new(texts.offsets().clone(), lowered, texts.nulls().cloned())?));
+    }
     Ok(Arc::new(texts.iter().map(|text| text.map(in_lower_case)).collect::<StringArray>()))
 }
 
@@ -186,7 +213,9 @@ fn part<'a>(text: &'a str, separator: &str, n: i64) -> Result<&'a str> {
         1.. => n - 1,
         _ => text.split(separator).count() as i64 + n,
     };
-    Ok(usize::try_from(place).ok().and_then(|place| text.split(separator).nth(place)).unwrap_or(""))
+    let after = |rest: &'a str, _| Some(&rest[find(rest, separator)? + separator.len()..]);
+    let rest = (0..place).try_fold(text, after).filter(|_| place >= 0).unwrap_or("");
+    Ok(&rest[..find(rest, separator).unwrap_or(rest.len())])
 }
 
 fn repeat(text: &str, times: i64) -> Result<String> {

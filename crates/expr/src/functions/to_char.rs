@@ -8,7 +8,7 @@ use chrono::{DateTime, Datelike, Timelike, Utc};
 
 use super::kernel::{Overload, overloads};
 use crate::calendar::Timestamp;
-use crate::{Error, Result};
+use crate::{DAY, Error, HOUR, MINUTE, Result};
 
 pub(super) const ALL: &[Overload] = overloads! {
     "to_char"(time: Timestamp, format: Rc<Format>) -> String = format.write(time)?;
@@ -58,7 +58,23 @@ enum Piece {
     Field { field: Field, padded: bool },
 }
 
-struct Format(Vec<Piece>);
+/// With the length of time in which none of its fields changes.
+struct Format(Vec<Piece>, i64);
+
+/// See [`Format`].
+pub(crate) fn grain_of_pattern(pattern: &str) -> Option<i64> {
+    pattern.parse().ok().map(|Format(_, grain)| grain)
+}
+
+fn grain_of_field(name: &str) -> i64 {
+    match name {
+        "YYYY" | "YY" | "IYYY" | "IW" | "ID" | "Q" | "Month" | "Mon" | "MM" | "WW" | "Day" | "Dy" | "DDD"
+        | "DD" => DAY,
+        "HH24" | "HH12" | "HH" | "AM" | "PM" => HOUR,
+        "MI" => MINUTE,
+        _ => 1,
+    }
+}
 
 impl FromStr for Format {
     type Err = Error;
@@ -70,12 +86,15 @@ impl FromStr for Format {
         if pattern.is_empty() || pattern.len() > MOST_BYTES || pattern.contains('\\') || is_lacking {
             return Err(unsupported());
         }
-        let (mut pieces, mut rest) = (Vec::new(), pattern);
+        let (mut pieces, mut rest, mut grain) = (Vec::new(), pattern, DAY);
         while let Some(next) = rest.chars().next() {
             let (bare, padded) = rest.strip_prefix("FM").map_or((rest, true), |bare| (bare, false));
             let piece;
             (piece, rest) = match FIELDS.iter().find(|(name, _)| bare.starts_with(name)) {
-                Some(&(name, field)) => (Piece::Field { field, padded }, &bare[name.len()..]),
+                Some(&(name, field)) => {
+                    grain = grain.min(grain_of_field(name));
+                    (Piece::Field { field, padded }, &bare[name.len()..])
+                }
                 None if next == '"' => {
                     let (quoted, after) = rest[1..].split_once('"').ok_or_else(unsupported)?;
                     (Piece::Text(quoted.into()), after)
@@ -85,7 +104,7 @@ impl FromStr for Format {
             };
             pieces.push(piece);
         }
-        Ok(Self(pieces))
+        Ok(Self(pieces, grain))
     }
 }
 

@@ -8,6 +8,7 @@
 
 mod column;
 mod compression;
+pub(crate) mod copied;
 pub mod csv;
 mod dates;
 mod ipc;

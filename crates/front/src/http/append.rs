@@ -19,24 +19,17 @@ use serde_json::{Value, json};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::error::Refusal;
-use super::intake::SMALL_BODY_BYTES;
 use super::producers::checked_name;
 use super::{Bearer, Front};
 use crate::FREE_BYTES;
-use crate::body::{
-    self, BodyError, Compression, Epoch, Flaw, Format, Ignored, MAX_BODY_BYTES, Reading, parquet,
-};
+use crate::body::{self, BodyError, Compression, Epoch, Flaw, Format, Ignored, Reading, parquet};
 use crate::connections::{Connection, Stage};
+use crate::intake::{Room, SMALL_BODY_BYTES};
 
 /// Text this short is read in about the time that handing it to another thread would take.
 const INLINE_BYTES: usize = 32 << 10;
 /// Larchmont's logs take about this much more room as CSV than as Parquet, or compressed.
 const GROWTH: usize = 5;
-/// Rows may take this, and so many times their body, without a share of the room to grow.
-const FREE_ROOM: usize = 512 << 10;
-const USUAL_ROOM: usize = 4;
-/// Those that need more are read again with so many times as much.
-const ROOM_STEP: usize = 4;
 /// A retry is read again without at most so many columns that its values do not fit.
 const MOST_MISFITS: usize = 8;
 
@@ -124,6 +117,7 @@ pub async fn append(
             generation,
             creates: None,
             last_recovery,
+            is_for_unchanged_table: false,
             is_by_name: table_id.is_none(),
             ignores_unknown: ignored.all_unknown,
         };
@@ -229,15 +223,14 @@ impl Append {
         let Self { permit, format, epoch, ignored, quoting, bytes, envelope } = self;
         let may_be_wider = ignored.all_unknown && envelope.producer.is_some();
         let mut reading = Reading { epoch, ignored, quoting, ..table.schema.arrow().into() };
-        let (mut room, mut share, mut misfits) = (FREE_ROOM + USUAL_ROOM * bytes.len(), None, Vec::new());
-        front.peer.room_for_append(bytes.len()).await;
+        let (mut room, mut misfits) = (Room::for_body(&front.peer, bytes.len()).await, Vec::new());
         let rows = loop {
             // A short Arrow stream may take long all the same.
-            let inline = format != Format::Arrow && bytes.len() <= INLINE_BYTES && share.is_none();
-            let (bytes, how) = (bytes.clone(), reading.clone());
-            let decode = move || body::decode_within(format, &bytes, &how, room);
+            let inline = format != Format::Arrow && bytes.len() <= INLINE_BYTES && room.share.is_none();
+            let (bytes, how, most) = (bytes.clone(), reading.clone(), room.bytes);
+            let decode = move || body::decode_within(format, &bytes, &how, most);
             match if inline { decode() } else { front.host.compute(Priority::Normal, decode).await } {
-                Err(BodyError::NeedsRoom) => room = room.saturating_mul(ROOM_STEP),
+                Err(BodyError::NeedsRoom) => room.grow(&front.intake, &front.peer, permit).await?,
                 Err(error) => {
                     // A first copy may have passed over the value, before its name was a column.
                     let narrower =
@@ -247,16 +240,8 @@ impl Append {
                         Some(narrower) => reading = narrower,
                         None => return Err(misfits.swap_remove(0).into()),
                     }
-                    continue;
                 }
                 Ok(rows) => break rows,
-            }
-            // Nobody waits for a share while holding one.
-            drop(share.take());
-            share = Some(front.intake.room_to_grow(permit, room).await?);
-            front.peer.room_for_append(room).await;
-            if room >= MAX_BODY_BYTES {
-                room = usize::MAX;
             }
         };
         drop(bytes);

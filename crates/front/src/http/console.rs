@@ -27,13 +27,16 @@ const FILES: &[(&str, &str)] = files![
     "chart.js",
     "dom.js",
     "editor.js",
+    "history.js",
     "main.js",
     "map.js",
     "picture.js",
     "query.js",
     "schema.js",
+    "share.js",
     "statement.js",
     "table.js",
+    "zone.js",
     "vendor/libraries.min.js",
     "vendor/licenses.txt"
 ];

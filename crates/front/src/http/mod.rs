@@ -8,7 +8,6 @@ mod append;
 mod ask;
 mod console;
 mod error;
-mod intake;
 mod members;
 mod producers;
 mod replace;
@@ -39,10 +38,10 @@ use peer::{Error, Peer, Permit};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
 
-use self::error::Refusal;
-use self::intake::Intake;
+pub use self::error::Refusal;
 use crate::connections::{Connection, Stage};
 use crate::door::{Door, USE_TLS};
+use crate::intake::Intake;
 use crate::listen::Listener;
 
 const MAX_HEAD_BYTES: usize = 128 << 10;
@@ -53,13 +52,12 @@ const LINGER: Duration = Duration::from_secs(5);
 struct Front {
     peer: Peer,
     host: Host,
-    intake: Intake,
+    intake: Arc<Intake>,
 }
 
 /// Never returns.
-pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host) {
-    let memory = host.memory().clone();
-    let front = Arc::new(Front { peer, intake: Intake::new(memory), host });
+pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host, intake: Arc<Intake>) {
+    let front = Arc::new(Front { peer, intake, host });
     let tokenless = Router::new()
         .route("/v1/ping", get(ping))
         .route("/v1/ready", get(ready))

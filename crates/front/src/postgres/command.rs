@@ -42,8 +42,10 @@ pub enum Command<'a> {
         query: Cow<'a, str>,
         options: super::copy::Options,
     },
+    CopyFrom(super::copy_from::Target),
     Discard,
-    Unlisten,
+    /// It ends something of which there is none here, and has this tag.
+    Idle(&'static str),
     /// DDL for the peer, by which nothing is deleted.
     Define,
     /// `DROP`, `PURGE`, `RESUME EXPIRY`, or setting a retention.
@@ -66,9 +68,13 @@ impl<'a> Command<'a> {
             },
             "savepoint" => Self::Savepoint(words.name()?),
             "release" => Self::Release(words.skip("savepoint").name()?),
+            "set" if words.take("session authorization default") || words.take("role none") => {
+                Self::Idle("SET")
+            }
             "set" => words.set()?,
+            "reset" if words.take("session authorization") || words.take("role") => Self::Idle("RESET"),
             "reset" => Self::Reset(words.all_or(Words::setting)?),
-            "show" if words.take("create") => return Ok(Self::Query),
+            "show" if words.take("create") || words.take("texts") => return Ok(Self::Query),
             "show" => Self::Show(words.all_or(Words::setting)?),
             "deallocate" => Self::Deallocate(words.skip("prepare").all_or(Words::name)?),
             "close" => Self::Close(words.all_or(Words::name)?),
@@ -76,7 +82,10 @@ impl<'a> Command<'a> {
             "copy" => words.copy()?,
             "fetch" => words.fetch()?,
             "discard" if words.take("all") => Self::Discard,
-            "unlisten" if words.take("*") => Self::Unlisten,
+            "discard" if words.take("plans") => Self::Idle("DISCARD PLANS"),
+            "discard" if words.take("sequences") => Self::Idle("DISCARD SEQUENCES"),
+            "discard" if words.take("temp") || words.take("temporary") => Self::Idle("DISCARD TEMP"),
+            "unlisten" if words.take("*") => Self::Idle("UNLISTEN"),
             "alter" if words.reaches("set (") => return Ok(Self::Delete),
             "create" | "alter" | "undrop" => return Ok(Self::Define),
             "insert" => return Ok(Self::Insert),
@@ -102,6 +111,17 @@ pub fn zone_set_by_query(statement: &str, parameters: &[Parameter]) -> Option<(S
     };
     let is_local = words.take(", true )");
     ((is_local || words.take(", false )")) && words.is_over()).then_some((zone, is_local))
+}
+
+/// For a client that has no session: the zone that a statement sets, or `None` within if it goes back to the default.
+pub fn time_zone_set_by(statement: &str) -> Option<Option<String>> {
+    match Command::read(statement).ok()? {
+        Command::Set { mut changes, local: false } => {
+            changes.pop().filter(|it| it.0 == "timezone").map(|it| it.1)
+        }
+        Command::Reset(Some(name)) if name == "timezone" => Some(None),
+        _ => None,
+    }
 }
 
 pub struct Words<'a>(pub Tokens<'a>);

@@ -150,7 +150,7 @@ impl Failure {
         let mut complaint = Complaint::new(code, error.message_for(statement));
         if is_in_doubt {
             complaint.detail = Some(
-                "An INSERT without PRODUCER that is sent again may store its rows twice, so look first."
+                "A COPY, or an INSERT without PRODUCER, that is sent again may store its rows twice, so look first."
                     .into(),
             );
         }

@@ -1,19 +1,20 @@
-//! `COPY ... TO STDOUT`: its options, and its three formats.
+//! `COPY`: its options, and the three formats of `COPY ... TO STDOUT`.
 //!
 //! The query runs as any other does, and has all its rows before the first is sent. So `COPY` can show nothing that `SELECT` could not.
 
 use std::borrow::Cow;
 
 use bytes::{BufMut, BytesMut};
+use sql::TimeZone;
 
 use super::command::{Command, Words};
 use super::complaint::{Result, refusal, refuse, state};
+use super::copy_from::Target;
 use super::rows::{Encoder, Formats, Rows};
 use super::settings::Settings;
 use super::wire::Wire;
-
-/// A signature, no flags, and no extension.
-const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
+use crate::body::copied::{BINARY_HEADER, Form};
+use crate::body::csv::{Quoting, Told};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Format {
@@ -37,14 +38,41 @@ pub struct Options {
 impl<'a> Words<'a> {
     /// What follows the word `COPY`.
     pub fn copy(&mut self) -> Result<Command<'a>> {
-        let query = if self.take("(") { Cow::from(self.enclosed()?) } else { self.whole_table()?.into() };
-        if self.take("from") {
-            let advice = "COPY FROM is not supported; append over HTTP, or with `shardcount load`";
-            return refuse(state::FEATURE_NOT_SUPPORTED, advice);
-        }
+        let query = if self.take("(") {
+            Cow::from(self.enclosed()?)
+        } else {
+            let table = self.names(".")?;
+            let columns = if self.take("(") { Some(self.enclosed_names()?) } else { None };
+            if self.take("from") {
+                return self.copy_from(table, columns);
+            }
+            whole_table(&table, columns.as_deref()).into()
+        };
         if !self.take("to stdout") {
             return refuse(state::FEATURE_NOT_SUPPORTED, "COPY writes only TO STDOUT; in psql, use \\copy");
         }
+        Ok(Command::Copy { query, options: self.all_copy_options()? })
+    }
+
+    fn copy_from(&mut self, path: Vec<String>, columns: Option<Vec<String>>) -> Result<Command<'a>> {
+        if !self.take("stdin") {
+            return refuse(state::FEATURE_NOT_SUPPORTED, "COPY reads only FROM STDIN; in psql, use \\copy");
+        }
+        let options = self.all_copy_options()?;
+        if options.force_quote.is_some()
+            || [options.quote, options.escape].iter().flatten().any(|&it| it != b'"')
+        {
+            let advice = "COPY FROM takes no FORCE_QUOTE, and only \" as its QUOTE and ESCAPE";
+            return refuse(state::FEATURE_NOT_SUPPORTED, advice);
+        }
+        let table = match &Vec::from_iter(path.iter().map(String::as_str))[..] {
+            [name] | ["public", name] | ["shardcount", "public", name] => (*name).to_owned(),
+            _ => return Err(peer::Error::UnknownTable(path.join(".")).into()),
+        };
+        Ok(Command::CopyFrom(Target { table, columns, options }))
+    }
+
+    fn all_copy_options(&mut self) -> Result<Options> {
         let mut options = Options {
             format: Format::Text,
             header: false,
@@ -58,7 +86,7 @@ impl<'a> Words<'a> {
             Words::of(self.enclosed()?).copy_options(&mut options)?;
         }
         self.copy_options(&mut options)?;
-        options.check().map(|()| Command::Copy { query, options })
+        options.check().map(|()| options)
     }
 
     /// The text up to the `)` that closes the `(` just taken.
@@ -74,21 +102,10 @@ impl<'a> Words<'a> {
         Ok(&start[..start.len() - self.0.rest.len() - 1])
     }
 
-    /// `table [(columns)]`, as a query.
-    fn whole_table(&mut self) -> Result<String> {
-        let quoted = |names: Vec<String>, separator| {
-            Vec::from_iter(names.iter().map(|name| format!("\"{}\"", name.replace('"', "\"\""))))
-                .join(separator)
-        };
-        let table = quoted(self.names(".")?, ".");
-        let columns = if self.take("(") { quoted(self.enclosed_names()?, ", ") } else { "*".into() };
-        Ok(format!("SELECT {columns} FROM {table}"))
-    }
-
     fn names(&mut self, separator: &str) -> Result<Vec<String>> {
-        let mut names = vec![self.name()?];
+        let mut names = vec![self.word()?];
         while names.len() <= super::rows::MAX_COLUMNS && self.take(separator) {
-            names.push(self.name()?);
+            names.push(self.word()?);
         }
         Ok(names)
     }
@@ -120,10 +137,7 @@ impl<'a> Words<'a> {
                 }
                 "encoding" => Settings::default().set("client_encoding", Some(&self.string()?), true)?,
                 _ => {
-                    return refuse(
-                        state::SYNTAX_ERROR,
-                        format!("COPY TO has no option or format \"{name}\""),
-                    );
+                    return refuse(state::SYNTAX_ERROR, format!("COPY has no option or format \"{name}\""));
                 }
             }
         }
@@ -163,7 +177,36 @@ impl<'a> Words<'a> {
     }
 }
 
+/// `table [(columns)]`, as a query.
+fn whole_table(path: &[String], columns: Option<&[String]>) -> String {
+    let quoted = |names: &[String], separator| {
+        Vec::from_iter(names.iter().map(|name| format!("\"{}\"", name.replace('"', "\"\"")))).join(separator)
+    };
+    format!("SELECT {} FROM {}", columns.map_or("*".into(), |names| quoted(names, ", ")), quoted(path, "."))
+}
+
 impl Options {
+    /// How rows that come with these options are read. See [`Told::zones`].
+    pub fn form(&self, zones: Vec<Option<TimeZone>>) -> Form {
+        let quoting = match self.format {
+            Format::Binary => return Form::Binary(super::values::text_of_stored),
+            Format::Csv => Quoting::Csv,
+            Format::Text => Quoting::Backslash,
+        };
+        let (separator, null) = (self.delimiter(), self.null().into());
+        Form::Text(Told { separator, quoting, null, has_header: self.header, zones })
+    }
+
+    /// Begins a copy of so many columns. The tag says which way it goes.
+    pub fn announce(&self, tag: u8, columns: usize, wire: &mut Wire) {
+        let is_binary = self.format == Format::Binary;
+        wire.put_with(tag, |out| {
+            out.put_u8(is_binary.into());
+            out.put_u16(columns as u16);
+            (0..columns).for_each(|_| out.put_u16(is_binary.into()));
+        });
+    }
+
     fn delimiter(&self) -> u8 {
         self.delimiter.unwrap_or(if self.format == Format::Csv { b',' } else { b'\t' })
     }
@@ -217,11 +260,7 @@ impl Options {
         }
         let is_forced = |name| named.is_some_and(|names| names.is_empty() || names.contains(name));
         let forced: Vec<_> = columns.iter().map(|column| is_forced(&column.name)).collect();
-        wire.put_with(b'H', |out| {
-            out.put_u8(is_binary.into());
-            out.put_u16(columns.len() as u16);
-            columns.iter().for_each(|_| out.put_u16(is_binary.into()));
-        });
+        self.announce(b'H', columns.len(), wire);
         let end = |place: usize| if place + 1 == columns.len() { b'\n' } else { self.delimiter() };
         // Alone on its line, it would end the data.
         let ends_data = |text: &str| columns.len() == 1 && text == "\\.";

@@ -385,7 +385,10 @@ impl Session<'_> {
                 Progress::Ran(outcome) => return Ok((outcome, portal)),
                 Progress::Bound(statement, parameters) => (statement, parameters),
             };
-        let is_last = matches!(Command::read(&statement.text), Ok(Command::Delete | Command::Insert))
+        let is_last = matches!(
+            Command::read(&statement.text),
+            Ok(Command::Delete | Command::Insert | Command::CopyFrom(_))
+        ) && !self.state.is_in_transaction()
             && self.is_sync_next().await?;
         self.settle_types(&statement, &mut parameters).await?;
         let outcome = self.run(&statement.text, parameters, is_last).await?;

@@ -9,6 +9,7 @@
 mod command;
 mod complaint;
 mod copy;
+mod copy_from;
 mod extended;
 mod login;
 mod rows;
@@ -27,11 +28,13 @@ use peer::Peer;
 use pgwire::api::ConnectionManager;
 use tokio::net::TcpStream;
 
+pub use self::command::time_zone_set_by;
 use self::login::Method;
 use self::session::Session;
 use self::wire::Wire;
 use crate::connections::Connection;
 use crate::door::{Door, Visitor};
+use crate::intake::Intake;
 use crate::listen::Listener;
 
 /// What all connections share.
@@ -39,13 +42,14 @@ struct Port {
     door: Door,
     peer: Peer,
     host: Host,
+    intake: Arc<Intake>,
     /// The sessions, by the keys that cancel their statements.
     sessions: Arc<ConnectionManager>,
 }
 
 /// Never returns.
-pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host) {
-    let port = Arc::new(Port { door, peer, host, sessions: Arc::default() });
+pub async fn serve(listener: Listener, door: Door, peer: Peer, host: Host, intake: Arc<Intake>) {
+    let port = Arc::new(Port { door, peer, host, intake, sessions: Arc::default() });
     listener
         .accept(|stream, connection| {
             let port = port.clone();

@@ -18,6 +18,7 @@ use pgwire::messages::startup::{Authentication, BackendKeyData, ParameterStatus,
 
 use super::Port;
 use super::complaint::{Complaint, Failure, Result, refuse, state};
+use super::copy_from::Copied;
 use super::extended::Kept;
 use super::rows::{self, Formats};
 use super::settings::{self, BOUNDS, SNAPSHOT, Settings};
@@ -112,7 +113,7 @@ impl<'a> Session<'a> {
             biased;
             () = self.overdue() => Err(peer::Error::Overloaded.into()),
             () = self.wire.connection.seen_out() => stopping(),
-            request = self.wire.receive(MAX_SQL_BYTES) => request,
+            request = self.wire.receive_request(MAX_SQL_BYTES) => request,
             Some(()) = OptionFuture::from(idle_timeout.map(tokio::time::sleep)) => refuse(
                 state::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
                 "the transaction was idle for longer than idle_in_transaction_session_timeout",
@@ -130,7 +131,15 @@ impl<'a> Session<'a> {
     }
 
     fn overdue(&mut self) -> impl Future<Output = ()> + use<> {
-        self.wire.overdue(self.kept.row_bytes() > FEW_ROWS_BYTES)
+        let unread = self.wire.overdue(self.kept.row_bytes() > FEW_ROWS_BYTES);
+        let uncommitted = OptionFuture::from(self.state.copied().and_then(Copied::called_in));
+        async move {
+            tokio::select! {
+                biased;
+                () = unread => {}
+                Some(()) = uncommitted => {}
+            }
+        }
     }
 
     async fn ready(&mut self) -> io::Result<()> {

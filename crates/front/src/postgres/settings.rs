@@ -122,12 +122,7 @@ fn checked((name, default, _, takes): &Definition, value: &str) -> Result<String
         Takes::DateStyle if ["iso", "isomdy"].contains(&&*bare) => Some(*default),
         Takes::DateStyle if bare == "isodmy" => Some("ISO, DMY"),
         Takes::DateStyle if bare == "isoymd" => Some("ISO, YMD"),
-        Takes::TimeZone => {
-            let advice = || format!("'{value:.60}' is not a time zone; name one such as 'Europe/Oslo'");
-            let zone =
-                value.parse::<TimeZone>().map_err(|_| refusal(state::INVALID_PARAMETER_VALUE, advice()))?;
-            return Ok(zone.shown().into());
-        }
+        Takes::TimeZone => return Ok(time_zone_named(value)?.shown().into()),
         Takes::Only(_) | Takes::DateStyle => {
             return refuse(state::FEATURE_NOT_SUPPORTED, format!("{name} can only be {default}"));
         }
@@ -147,6 +142,11 @@ fn checked((name, default, _, takes): &Definition, value: &str) -> Result<String
     };
     let accepted = accepted.filter(|value| value.len() <= MAX_VALUE_BYTES).map(String::from);
     accepted.ok_or_else(|| refusal(state::INVALID_PARAMETER_VALUE, format!("{name} cannot be '{value:.60}'")))
+}
+
+fn time_zone_named(name: &str) -> Result<TimeZone> {
+    let advice = || format!("'{name:.60}' is not a time zone; name one such as 'Europe/Oslo'");
+    name.parse().map_err(|_| refusal(state::INVALID_PARAMETER_VALUE, advice()))
 }
 
 /// Such as `90s`. A bare number is milliseconds.
@@ -242,6 +242,11 @@ impl Settings {
     /// The zone in which instants are written. With its offset an instant is right in any, so UTC stands in for an unknown one.
     pub fn time_zone(&self) -> TimeZone {
         self.get(TIME_ZONE).parse().unwrap_or_else(|_| TimeZone::utc())
+    }
+
+    /// For reading times, where no other may stand in for it.
+    pub fn known_time_zone(&self) -> Result<TimeZone> {
+        time_zone_named(self.get(TIME_ZONE))
     }
 
     pub fn pinned_snapshot(&self) -> Option<u64> {

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use futures::TryFutureExt;
-use peer::{Answer, Options};
+use peer::{Ack, Answer, Options};
 use serde_json::Value;
 use sql::{BoundKind, Description, OutputColumn, Parameter};
 
@@ -80,6 +80,20 @@ impl Session<'_> {
                 }
                 return Ok(Outcome::Copy(rows, options));
             }
+            Command::CopyFrom(target) => {
+                let count = Box::pin(self.copy_from(target, is_last)).await?;
+                return Ok(Outcome::Done(Some(format!("COPY {count}").into())));
+            }
+            Command::Commit if let Some(copied) = self.state.take_copied() => {
+                if let Err(failure) = Box::pin(self.store(copied)).await {
+                    self.kept.close_portals();
+                    if let Some(stayed) = self.state.end_in_failure() {
+                        self.notify(stayed, "WARNING");
+                    }
+                    return Err(failure);
+                }
+                self.change(Command::Commit, is_last)?
+            }
             command => self.change(command, is_last)?,
         };
         Ok(Outcome::Done(Some(tag.into())))
@@ -93,7 +107,17 @@ impl Session<'_> {
         let (port, permit, options) = (self.port, self.permit, self.options(parameters));
         let pinned = self.state.snapshot();
         let describe = async |query: &str| {
-            port.peer.describe(permit, query, pin(&port.peer, options, pinned).await?).await
+            let options = pin(&port.peer, options, pinned).await?;
+            let Options { timeout, snapshot, .. } = options;
+            let again = Options { timeout, snapshot, session: options.session.clone(), ..Options::default() };
+            match port.peer.describe(permit, query, options).await {
+                // Before a binary COPY, drivers learn a table's types by preparing a query that they never run.
+                Err(refusal @ peer::Error::RawRows(_)) => {
+                    let no_rows = format!("SELECT * FROM ({query}\n) AS q LIMIT 0");
+                    port.peer.describe(permit, &no_rows, again).await.map_err(|_| refusal)
+                }
+                outcome => outcome,
+            }
         };
         let only = |columns| Description { columns: Some(columns), ..Description::default() };
         let description = match self.command(text)? {
@@ -179,7 +203,7 @@ impl Session<'_> {
                 (*kept, self.last_answer) = Default::default();
                 ("DISCARD ALL", None)
             }
-            Command::Unlisten => ("UNLISTEN", None),
+            Command::Idle(tag) => (tag, None),
             other => unreachable!("the caller runs {other:?}"),
         };
         if let Some(warning) = warning {
@@ -212,6 +236,10 @@ impl Session<'_> {
         self.state.note_query();
         let (answer, number) = self.ask(text, parameters, self.state.snapshot()).await?;
         check_width(&answer.output.columns)?;
+        if self.state.copied().is_some() && !answer.reads_only_catalog {
+            let advice = "a query would not see the rows that this transaction has copied; COMMIT first";
+            return refuse(state::ACTIVE_SQL_TRANSACTION, advice);
+        }
         self.state.note_read(number);
         if !answer.reads_only_catalog || answer.output.columns.iter().any(|column| column.bound.is_some()) {
             self.note_answer(&answer, number);
@@ -260,6 +288,13 @@ impl Session<'_> {
         }
     }
 
+    pub fn warn_of_expired(&mut self, Ack { expired, .. }: Ack) {
+        if expired > 0 {
+            let message = format!("{expired} of these rows are past the table's retention, and have expired");
+            self.notify(Complaint::new(state::WARNING, message), "WARNING");
+        }
+    }
+
     fn note_answer(&mut self, answer: &Answer, number: u64) {
         let columns = &answer.output.columns;
         let horizons =
@@ -267,11 +302,7 @@ impl Session<'_> {
         for notice in columns.iter().filter_map(notice_of_bound).chain(horizons) {
             self.notify(notice, "WARNING");
         }
-        if let Some(ack) = answer.stored.filter(|ack| ack.expired > 0) {
-            let message =
-                format!("{} of these rows are past the table's retention, and have expired", ack.expired);
-            self.notify(Complaint::new(state::WARNING, message), "WARNING");
-        }
+        answer.stored.into_iter().for_each(|ack| self.warn_of_expired(ack));
         self.last_answer = Some((number, bounds_by_name(columns).to_string()));
     }
 }

@@ -1,7 +1,7 @@
 //! Transactions, and the snapshot that each statement reads.
 //!
-//! Nothing is written through this port but DDL and `INSERT`, which take effect at once. So a transaction holds no lock and nothing in
-//! the cluster: it is the settings to go back to and, under `REPEATABLE READ`, the snapshot of its first query. A
+//! DDL and `INSERT` take effect at once, and the rows of a `COPY FROM` wait in the session. So a transaction holds no lock and nothing in
+//! the cluster: it is those rows, the settings to go back to and, under `REPEATABLE READ`, the snapshot of its first query. A
 //! transaction that only reads one snapshot is also serializable.
 //!
 //! A rollback cannot undo DDL, since others may have seen it, and have had rows confirmed. So a rollback that follows DDL ends
@@ -14,6 +14,7 @@ use pgwire::messages::response::TransactionStatus;
 
 use super::command::Changes;
 use super::complaint::{Complaint, Result, refusal, refuse, state};
+use super::copy_from::Copied;
 use super::settings::{ISOLATION, READ_ONLY, Settings};
 
 const MAX_SAVEPOINTS: usize = 256;
@@ -38,6 +39,8 @@ struct Transaction {
     /// How many of its statements have changed a definition, and the beginnings of the last few.
     definitions: usize,
     last_definitions: Vec<String>,
+    /// They are appended at its `COMMIT`.
+    copied: Option<Box<Copied>>,
     has_failed: bool,
 }
 
@@ -48,6 +51,7 @@ struct Savepoint {
     portals_opened: u64,
     /// See [`Transaction::definitions`].
     definitions: usize,
+    had_copied: bool,
 }
 
 impl State {
@@ -89,6 +93,7 @@ impl State {
             snapshot: None,
             definitions: 0,
             last_definitions: Vec::new(),
+            copied: None,
             has_failed: false,
         });
     }
@@ -114,6 +119,11 @@ impl State {
         self.close(commit).map(|stayed| Complaint::new(state::WARNING, stayed))
     }
 
+    /// For a `COMMIT` that has its error already.
+    pub fn end_in_failure(&mut self) -> Option<Complaint> {
+        self.close(false).map(|stayed| Complaint::new(state::WARNING, stayed))
+    }
+
     /// Says what a rollback has left, if anything.
     fn close(&mut self, commit: bool) -> Option<String> {
         let mut transaction = self.transaction.take()?;
@@ -131,11 +141,17 @@ impl State {
 
     pub fn save(&mut self, name: String, portals_opened: u64) -> Result<()> {
         let settings = self.settings.clone();
-        let Transaction { savepoints, definitions, .. } = self.open()?;
+        let Transaction { savepoints, definitions, copied, .. } = self.open()?;
         if savepoints.len() == MAX_SAVEPOINTS {
             return refuse(state::PROGRAM_LIMIT_EXCEEDED, "there are too many savepoints; release some");
         }
-        savepoints.push(Savepoint { name, settings, portals_opened, definitions: *definitions });
+        savepoints.push(Savepoint {
+            name,
+            settings,
+            portals_opened,
+            definitions: *definitions,
+            had_copied: copied.is_some(),
+        });
         Ok(())
     }
 
@@ -151,6 +167,9 @@ impl State {
         let place = transaction.savepoint(name)?;
         transaction.savepoints.truncate(place + 1);
         transaction.has_failed = false;
+        if !transaction.savepoints[place].had_copied {
+            transaction.copied = None;
+        }
         let stayed = transaction.take_definitions_after(transaction.savepoints[place].definitions);
         let Savepoint { ref settings, portals_opened, .. } = transaction.savepoints[place];
         self.settings = settings.clone();
@@ -222,6 +241,19 @@ impl State {
         refuse(state::ACTIVE_SQL_TRANSACTION, format!("{what} cannot be rolled back, so {advice}"))
     }
 
+    pub fn copied(&self) -> Option<&Copied> {
+        self.transaction.as_ref()?.copied.as_deref()
+    }
+
+    pub fn keep_for_commit(&mut self, copied: Copied) -> Result<()> {
+        self.open().map(|transaction| transaction.copied = Some(Box::new(copied)))
+    }
+
+    /// What a `COMMIT` must append.
+    pub fn take_copied(&mut self) -> Option<Copied> {
+        Some(*self.transaction.as_mut().filter(|it| !it.has_failed)?.copied.take()?)
+    }
+
     pub fn note_definition(&mut self, statement: &str) {
         let Some(transaction) = &mut self.transaction else { return };
         let words = script::Tokens { rest: statement };
@@ -236,7 +268,8 @@ impl State {
 
     pub fn bytes(&self) -> usize {
         let savepoints = self.transaction.iter().flat_map(|transaction| &transaction.savepoints);
-        savepoints.map(|it| it.name.len() + it.settings.bytes()).sum()
+        savepoints.map(|it| it.name.len() + it.settings.bytes()).sum::<usize>()
+            + self.copied().map_or(0, Copied::unshared_bytes)
     }
 }
 

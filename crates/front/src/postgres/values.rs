@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 
+use arrow::datatypes::DataType;
 use bytes::{BufMut, BytesMut};
 use pgwire::api::Type;
 use sql::{Parameter, TimeZone, Value};
@@ -145,6 +146,22 @@ impl Decoder {
         let elements = elements.collect::<Result<_>>()?;
         fields.end().map(|()| elements)
     }
+}
+
+/// [`text_of`] a value for a table's column of this type. An instant has the binary form of a timestamp in UTC.
+pub fn text_of_stored(ty: &DataType, bytes: &[u8]) -> Option<String> {
+    let ty = match ty {
+        DataType::Boolean => &Type::BOOL,
+        DataType::Int16 => &Type::INT2,
+        DataType::Int32 => &Type::INT4,
+        DataType::Int64 => &Type::INT8,
+        DataType::Decimal128(..) => &Type::NUMERIC,
+        DataType::Float64 => &Type::FLOAT8,
+        DataType::Date32 => &Type::DATE,
+        DataType::Timestamp(..) => &Type::TIMESTAMP,
+        _ => &Type::VARCHAR,
+    };
+    text_of(ty, bytes).ok()
 }
 
 /// The text that means exactly this binary value.

@@ -6,7 +6,7 @@
 use std::io;
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use host::Stream;
 use pgwire::messages::PgWireBackendMessage as Backend;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use super::complaint::{Failure, Result, refusal, refuse, state};
 use crate::FREE_BYTES;
 use crate::connections::{ANSWER_BYTES_PER_SECOND, Connection};
+use crate::intake::Source;
 use crate::pace::Pace;
 
 const READ_BYTES: usize = 1 << 10;
@@ -32,6 +33,8 @@ pub struct Wire {
     /// Why a reply could not be written. The connection then ends before anything later is sent.
     fault: Option<io::Error>,
     unread: Option<Unread>,
+    /// How much is still to come of a `CopyData` message, which may have any length.
+    data_left: usize,
 }
 
 /// How a client keeps up while many rows wait for it.
@@ -44,7 +47,15 @@ struct Unread {
 impl Wire {
     pub fn new(stream: Box<dyn Stream>, connection: Connection) -> Self {
         let (input, output) = Default::default();
-        Self { stream: connection.watch(stream), connection, input, output, fault: None, unread: None }
+        Self {
+            stream: connection.watch(stream),
+            connection,
+            input,
+            output,
+            fault: None,
+            unread: None,
+            data_left: 0,
+        }
     }
 
     /// A connection's first message, which has no tag.
@@ -55,6 +66,32 @@ impl Wire {
     /// The next message's tag and body.
     pub async fn receive(&mut self, limit: usize) -> Result<(u8, Vec<u8>)> {
         Ok((self.next_tag().await?, self.body(1, limit).await?))
+    }
+
+    /// Like [`Self::receive`], but drops what a client still sends of a `COPY` that has been refused, a piece at a time.
+    pub async fn receive_request(&mut self, limit: usize) -> Result<(u8, Vec<u8>)> {
+        match self.piece_of_data().await? {
+            Some(_) => Ok((b'd', Vec::new())),
+            None => self.receive(limit).await,
+        }
+    }
+
+    /// `None` if a message other than `CopyData` comes next.
+    async fn piece_of_data(&mut self) -> Result<Option<Bytes>> {
+        if self.data_left == 0 {
+            if self.next_tag().await? != b'd' {
+                return Ok(None);
+            }
+            self.data_left = self.length(1).await?;
+            self.input.advance(1 + LENGTH_BYTES);
+        }
+        if self.input.is_empty() && self.data_left > 0 {
+            self.input.reserve(FREE_BYTES);
+            self.fill(1).await?;
+        }
+        let piece = self.input.split_to(self.data_left.min(self.input.len()));
+        self.data_left -= piece.len();
+        Ok(Some(piece.freeze()))
     }
 
     async fn next_tag(&mut self) -> io::Result<u8> {
@@ -82,10 +119,7 @@ impl Wire {
     }
 
     async fn body(&mut self, tag_bytes: usize, limit: usize) -> Result<Vec<u8>> {
-        let head = tag_bytes + LENGTH_BYTES;
-        self.fill(head).await?;
-        let length = ((&self.input[tag_bytes..]).get_u32() as usize).checked_sub(LENGTH_BYTES);
-        let length = length.ok_or_else(malformed)?;
+        let (head, length) = (tag_bytes + LENGTH_BYTES, self.length(tag_bytes).await?);
         if length > limit {
             return refuse(state::PROGRAM_LIMIT_EXCEEDED, format!("a message is longer than {limit} bytes"));
         }
@@ -93,6 +127,12 @@ impl Wire {
         let body = self.input[head..head + length].to_vec();
         self.input.advance(head + length);
         Ok(body)
+    }
+
+    /// Of the next message's body.
+    async fn length(&mut self, tag_bytes: usize) -> Result<usize> {
+        self.fill(tag_bytes + LENGTH_BYTES).await?;
+        ((&self.input[tag_bytes..]).get_u32() as usize).checked_sub(LENGTH_BYTES).ok_or_else(malformed)
     }
 
     async fn fill(&mut self, bytes: usize) -> io::Result<()> {
@@ -186,6 +226,35 @@ impl Wire {
             Failure::Refused(complaint) => {
                 self.put(complaint.error("FATAL"));
                 self.close().await
+            }
+        }
+    }
+}
+
+/// The rows of a `COPY FROM`.
+impl Source for &mut Wire {
+    type Error = Failure;
+
+    fn declared_length(&self) -> Option<u64> {
+        None
+    }
+
+    async fn next_bytes(&mut self) -> Result<Option<Bytes>> {
+        loop {
+            if let Some(piece) = self.piece_of_data().await? {
+                return Ok(Some(piece));
+            }
+            match self.receive(FREE_BYTES).await?.0 {
+                b'c' => return Ok(None),
+                b'f' => {
+                    return refuse(
+                        state::QUERY_CANCELED,
+                        "the client gave the COPY up, and nothing was stored",
+                    );
+                }
+                // A driver sends these before it knows that its statement is a COPY.
+                b'H' | b'S' => {}
+                _ => return Err(malformed()),
             }
         }
     }

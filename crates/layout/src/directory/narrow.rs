@@ -5,15 +5,20 @@
 
 use std::ops::Range;
 
+use super::lazy::ByteLen;
+
+/// So many values at a time are 64 bits wide on their way, and stay in the nearest cache.
+pub(super) const AT_ONCE: usize = 1024;
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Narrow {
-    first: i64,
+    pub(super) first: i64,
     /// From `first`, wrapping.
-    offsets: Offsets,
+    pub(super) offsets: Offsets,
 }
 
 #[derive(Clone, Debug)]
-enum Offsets {
+pub(super) enum Offsets {
     Zero(Vec<Nothing>),
     One(Vec<i8>),
     Two(Vec<i16>),
@@ -29,7 +34,7 @@ impl Default for Offsets {
 
 /// An offset of zero, which takes no memory.
 #[derive(Clone, Copy, Debug)]
-struct Nothing;
+pub(super) struct Nothing;
 
 impl From<Nothing> for i64 {
     #[inline]
@@ -58,8 +63,30 @@ macro_rules! at_any_width {
     };
 }
 
+pub(super) use at_any_width;
+
+impl Offsets {
+    /// In bytes.
+    fn width(&self) -> usize {
+        fn of<T>(_: &[T]) -> usize {
+            size_of::<T>()
+        }
+        at_any_width!(self, |offsets| of(offsets))
+    }
+
+    fn widen(&mut self) {
+        *self = match std::mem::take(self) {
+            Offsets::Zero(offsets) => Offsets::One(vec![0; offsets.len()]),
+            Offsets::One(offsets) => Offsets::Two(widened(offsets)),
+            Offsets::Two(offsets) => Offsets::Four(widened(offsets)),
+            Offsets::Four(offsets) => Offsets::Eight(widened(offsets)),
+            Offsets::Eight(_) => unreachable!("any offset fits a word"),
+        };
+    }
+}
+
 #[inline]
-fn plus(first: i64, offset: impl Into<i64>) -> i64 {
+pub(super) fn plus(first: i64, offset: impl Into<i64>) -> i64 {
     first.wrapping_add(offset.into())
 }
 
@@ -71,14 +98,77 @@ fn try_push<T: TryFrom<i64>>(offsets: &mut Vec<T>, offset: i64) -> bool {
     T::try_from(offset).map(|offset| offsets.push(offset)).is_ok()
 }
 
+/// The offsets must fit.
+fn narrowed<T: Offset>(offsets: &mut Vec<T>, first: i64, values: &[i64], room: usize) {
+    offsets.reserve_exact(room.saturating_sub(offsets.len()));
+    offsets.extend(values.iter().map(|value| T::low_bits(value.wrapping_sub(first))));
+}
+
+trait Offset {
+    fn low_bits(offset: i64) -> Self;
+}
+
+impl Offset for Nothing {
+    fn low_bits(_: i64) -> Nothing {
+        Nothing
+    }
+}
+
+macro_rules! offsets {
+    ($($width:ty),*) => {$(
+        impl Offset for $width {
+            #[inline(always)]
+            fn low_bits(offset: i64) -> $width {
+                offset as $width
+            }
+        }
+    )*};
+}
+
+offsets!(i8, i16, i32, i64);
+
+impl ByteLen for Narrow {
+    fn byte_len(&self) -> usize {
+        size_of::<Self>() + at_any_width!(&self.offsets, |offsets| size_of_val(&offsets[..]))
+    }
+}
+
 impl Narrow {
+    /// `fill` puts the values of some places into an empty vector.
+    pub fn by_parts(len: usize, mut fill: impl FnMut(Range<usize>, &mut Vec<i64>)) -> Narrow {
+        let (mut narrow, mut values) = (Narrow::default(), Vec::new());
+        for start in (0..len).step_by(AT_ONCE) {
+            values.clear();
+            fill(start..len.min(start + AT_ONCE), &mut values);
+            narrow.push_all(&values, len);
+        }
+        narrow
+    }
+
+    /// It makes room for so many values in all.
+    pub fn push_all(&mut self, values: &[i64], room: usize) {
+        if let (0, Some(&first)) = (self.len(), values.first()) {
+            self.first = first;
+        }
+        // The sign goes to the lowest bit, so the highest that is set in any tells the width.
+        let offsets = values.iter().map(|value| value.wrapping_sub(self.first));
+        let bits = offsets.fold(0, |bits, offset| bits | (offset << 1) ^ (offset >> 63)) as u64;
+        let bytes = (u64::BITS - bits.leading_zeros()).div_ceil(8) as usize;
+        while self.offsets.width() < bytes {
+            self.offsets.widen();
+        }
+        at_any_width!(&mut self.offsets, |offsets| narrowed(offsets, self.first, values, room));
+    }
+
+    /// As in [`Narrow::iter`], for less.
+    #[inline(always)]
+    pub fn for_each(&self, mut visit: impl FnMut(i64)) {
+        at_any_width!(&self.offsets, |offsets| offsets.iter().for_each(|&it| visit(plus(self.first, it))));
+    }
+
     #[inline(always)]
     pub fn len(&self) -> usize {
         at_any_width!(&self.offsets, |offsets| offsets.len())
-    }
-
-    pub fn byte_len(&self) -> usize {
-        size_of::<Self>() + at_any_width!(&self.offsets, |offsets| size_of_val(&offsets[..]))
     }
 
     #[inline(always)]
@@ -104,8 +194,16 @@ impl Narrow {
             .collect())
     }
 
+    /// Like [`Narrow::before`], for each of these places.
+    pub fn take_before(&self, places: &[u32]) -> Vec<i64> {
+        at_any_width!(&self.offsets, |offsets| places
+            .iter()
+            .map(|&place| offsets.get((place as usize).wrapping_sub(1)).map_or(0, |&it| plus(self.first, it)))
+            .collect())
+    }
+
     /// Whether a few such offsets add up within 32 bits, and their values within 64.
-    fn is_short(&self) -> bool {
+    pub(super) fn is_short(&self) -> bool {
         !matches!(self.offsets, Offsets::Four(_) | Offsets::Eight(_)) && self.first.unsigned_abs() < 1 << 60
     }
 
@@ -130,13 +228,7 @@ impl Narrow {
             self.first = value;
         }
         while !at_any_width!(&mut self.offsets, |offsets| try_push(offsets, value.wrapping_sub(self.first))) {
-            self.offsets = match std::mem::take(&mut self.offsets) {
-                Offsets::Zero(offsets) => Offsets::One(vec![0; offsets.len()]),
-                Offsets::One(offsets) => Offsets::Two(widened(offsets)),
-                Offsets::Two(offsets) => Offsets::Four(widened(offsets)),
-                Offsets::Four(offsets) => Offsets::Eight(widened(offsets)),
-                Offsets::Eight(_) => unreachable!("any offset fits a word"),
-            };
+            self.offsets.widen();
         }
     }
 
@@ -171,112 +263,6 @@ impl PartialEq for Narrow {
 
 impl Eq for Narrow {}
 
-/// A range of integers, ends included, or none, for each zone.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub(super) struct Spans {
-    starts: Narrow,
-    /// From the start to the end, wrapping.
-    widths: Narrow,
-}
-
-/// Stands for no range.
-pub(super) const EMPTY: (i64, i64) = (0, -1);
-
-impl Spans {
-    pub fn byte_len(&self) -> usize {
-        self.starts.byte_len() + self.widths.byte_len()
-    }
-
-    #[inline(always)]
-    pub fn get(&self, zone: usize) -> Option<(i64, i64)> {
-        let start = self.starts.get(zone);
-        Some((start, start.wrapping_add(self.widths.get(zone)))).filter(|(start, end)| start <= end)
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = Option<(i64, i64)>> {
-        (0..self.starts.len()).map(|zone| self.get(zone))
-    }
-
-    /// Where the ranges of these zones start.
-    pub fn starts(&self, zones: Range<usize>) -> Vec<Option<i64>> {
-        let spans = self.starts.to_vec(zones.clone()).into_iter().zip(self.widths.to_vec(zones));
-        spans.map(|(start, width)| (start <= start.wrapping_add(width)).then_some(start)).collect()
-    }
-
-    /// The same for zones that are listed.
-    #[inline]
-    pub fn starts_at(&self, zones: &[u32]) -> impl Iterator<Item = Option<i64>> + use<> {
-        let spans = self.starts.take(zones).into_iter().zip(self.widths.take(zones));
-        spans.map(|(start, width)| (start <= start.wrapping_add(width)).then_some(start))
-    }
-
-    /// A bit for each zone: whether its range overlaps `lo..=hi`.
-    pub fn overlapping(&self, lo: i64, hi: i64) -> Vec<u64> {
-        if lo <= hi { self.having((i64::MIN, hi), (lo, i64::MAX)) } else { Vec::new() }
-    }
-
-    /// A bit for each zone: whether it has a range, and that is within `lo..=hi`.
-    pub fn within(&self, lo: i64, hi: i64) -> Vec<u64> {
-        self.having((lo, i64::MAX), (i64::MIN, hi))
-    }
-
-    /// A bit for each zone whose range has one of these starts, and one of these ends.
-    fn having(&self, starts: (i64, i64), ends: (i64, i64)) -> Vec<u64> {
-        if !self.starts.is_short() || !self.widths.is_short() {
-            let (all, holds) =
-                (0..self.starts.len(), |(lo, hi): (i64, i64), value| (lo <= value) & (value <= hi));
-            let spans =
-                Vec::from_iter(self.starts.to_vec(all.clone()).into_iter().zip(self.widths.to_vec(all)));
-            return pack::bits_where(&spans, |(start, width)| {
-                let end = start.wrapping_add(width);
-                holds(starts, start) & holds(ends, end) & (start <= end)
-            });
-        }
-        // Beyond every sum of two short offsets.
-        const FAR: i64 = 1 << 20;
-        let offset = |value: i64, first: i64| value.saturating_sub(first).clamp(-FAR, FAR) as i32;
-        let offsets = |(lo, hi), first| (offset(lo, first), offset(hi, first));
-        let (starts, ends) =
-            (offsets(starts, self.starts.first), offsets(ends, self.starts.first + self.widths.first));
-        let no_width = offset(0, self.widths.first);
-        // Negative just if some bound is missed. Comparisons would not vectorise.
-        let margin = move |start: i32, width: i32| {
-            let end = start + width;
-            (start - starts.0) | (starts.1 - start) | (end - ends.0) | (ends.1 - end) | (width - no_width)
-        };
-        let margins: Vec<i32> = at_any_width!(&self.starts.offsets, |starts| {
-            at_any_width!(&self.widths.offsets, |widths| {
-                let spans = starts.iter().zip(widths);
-                spans
-                    .map(move |(&start, &width)| margin(plus(0, start) as i32, plus(0, width) as i32))
-                    .collect()
-            })
-        });
-        pack::bits_where(&margins, |margin| margin >= 0)
-    }
-
-    pub fn push(&mut self, range: Option<(i64, i64)>) {
-        let (start, end) = range.unwrap_or(EMPTY);
-        self.starts.push(start);
-        self.widths.push(end.wrapping_sub(start));
-    }
-
-    pub fn append(&mut self, other: &Spans) {
-        self.starts.extend(other.starts.iter());
-        self.widths.extend(other.widths.iter());
-    }
-
-    pub fn prefix(&self, zones: usize) -> Spans {
-        Spans { starts: self.starts.prefix(zones), widths: self.widths.prefix(zones) }
-    }
-
-    pub fn of(ranges: impl Iterator<Item = Option<(i64, i64)>> + Clone) -> Spans {
-        let ranges = ranges.map(|range| range.unwrap_or(EMPTY));
-        let widths = ranges.clone().map(|(start, end)| end.wrapping_sub(start)).collect();
-        Spans { starts: ranges.map(|(start, _)| start).collect(), widths }
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -292,40 +278,10 @@ mod tests {
                 narrow.push(first.wrapping_add(offset));
                 assert_eq!(narrow.iter().collect::<Vec<_>>(), values);
                 assert_eq!(narrow.byte_len() - size_of::<Narrow>(), bytes * values.len());
+                let at_once = Narrow::by_parts(values.len(), |part, out| out.extend(&values[part]));
+                assert_eq!((&at_once, at_once.byte_len()), (&narrow, narrow.byte_len()));
             }
             assert_eq!(narrow.prefix(3), values[..3].iter().copied().collect());
         }
-    }
-
-    #[test]
-    fn spans_are_judged_alike_at_every_width() {
-        for (first, step) in
-            [(0, 1), (-70, 300), (29_000_000, 1), (5, 1 << 20), (i64::MAX - 200, 1), (i64::MIN, 1)]
-        {
-            let range = |zone: i64| {
-                (first != 0 || zone % 9 > 0).then(|| (first + zone * step, first + (zone + zone % 5) * step))
-            };
-            let spans = Spans::of((0..100).map(range));
-            let bounds = [i64::MIN, first, first + 30 * step, first + 77 * step, i64::MAX];
-            for (lo, hi) in bounds.into_iter().flat_map(|lo| bounds.map(|hi| (lo, hi))) {
-                let zones = |bits: Vec<u64>| Vec::from_iter(pack::places(&bits).into_iter().map(i64::from));
-                let those = |test: &dyn Fn((i64, i64)) -> bool| {
-                    Vec::from_iter((0..100).filter(|&zone| range(zone).is_some_and(test)))
-                };
-                assert_eq!(
-                    zones(spans.overlapping(lo, hi)),
-                    those(&|(start, end)| start.max(lo) <= end.min(hi))
-                );
-                assert_eq!(zones(spans.within(lo, hi)), those(&|(start, end)| lo <= start && end <= hi));
-            }
-        }
-    }
-
-    #[test]
-    fn spans_tell_no_range_from_the_widest() {
-        let ranges = [Some((3, 9)), None, Some((i64::MIN, i64::MAX)), Some((-1, -1)), Some((10, i64::MAX))];
-        let spans = Spans::of(ranges.into_iter());
-        assert!(spans.iter().eq(ranges));
-        assert_eq!([spans.overlapping(-1, 3), spans.overlapping(10, 10)], [[0b01101], [0b10100]]);
     }
 }

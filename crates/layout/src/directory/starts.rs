@@ -5,10 +5,11 @@ use std::ops::Range;
 use pack::Selection;
 
 use super::lookup::MANY_ZONES;
+use super::narrow::{Narrow, Offsets, at_any_width, plus};
 use super::{Directory, MINUTE};
 
 /// With fewer rows than so many for each zone, each row looks up its own.
-const ROWS_TO_A_ZONE: usize = 4;
+const ROWS_TO_A_ZONE: usize = 8;
 
 impl Directory {
     /// From the zone of the first selected line to that of the last.
@@ -20,9 +21,7 @@ impl Directory {
     /// The minute in which each selected row's zone begins.
     #[inline]
     fn starts_by_row(&self, selection: &Selection) -> impl Iterator<Item = Option<i64>> {
-        let (mut zones, first_lines) = (pack::places(selection.words()), self.first_lines());
-        zones.iter_mut().for_each(|line| *line = first_lines.before(*line as usize + 1) as u32 - 1);
-        self.minutes.starts_at(&zones)
+        self.minutes.take(&self.zones_with(selection)).map(|span| Some(span?.0))
     }
 
     /// Turns the stored times of the selected rows into real ones, by adding when their zones begin.
@@ -30,10 +29,12 @@ impl Directory {
         if self.len() >= MANY_ZONES
             && selection.count() < self.zones_spanned(selection).len() * ROWS_TO_A_ZONE
         {
-            for (time, start) in times.iter_mut().zip(self.starts_by_row(selection)) {
-                *time = time.wrapping_add(start.unwrap_or(0).saturating_mul(MINUTE));
-            }
-            return;
+            let Narrow { first, offsets } = self.minutes.raw_starts();
+            return at_any_width!(offsets, |offsets| {
+                self.first_lines().with_runs(selection, times, |time, zone| {
+                    *time = time.wrapping_add(plus(*first, offsets[zone]).saturating_mul(MINUTE));
+                })
+            });
         }
         let ((starts, ends), mut first) = (self.runs_by_start(selection, 1), 0);
         for (start, end) in starts.into_iter().zip(ends) {

@@ -3,7 +3,7 @@
 use code::DATA;
 use serde::{Deserialize, Serialize};
 
-use super::{Directory, MAX_ZONE_LINES, MINUTE, Narrow, STARTS_APPEND, Spans};
+use super::{Directory, Lazy, MAX_ZONE_LINES, MINUTE, Narrow, STARTS_APPEND, Spans};
 use crate::schema::MAX_INDEX_COLUMNS;
 use crate::{ColumnId, Error};
 
@@ -37,11 +37,11 @@ fn to_steps(ranges: impl Iterator<Item = Option<(i64, i64)>>) -> Vec<Step> {
         .collect()
 }
 
-fn from_steps(steps: &[Step]) -> Spans {
-    Spans::of(steps.iter().scan(0i64, |lo, &(step, width)| {
+fn from_steps(steps: &[Step]) -> Lazy<Spans> {
+    Lazy::from(Spans::of(steps.iter().scan(0i64, |lo, &(step, width)| {
         *lo = lo.wrapping_add(step);
         Some(width.checked_sub(1).map(|width| (*lo, lo.wrapping_add(width as i64))))
-    }))
+    })))
 }
 
 /// Each value less the one before it.
@@ -50,7 +50,7 @@ fn differences(values: impl Iterator<Item = i64>) -> impl Iterator<Item = i64> {
 }
 
 /// Each value with all before it, provided that those sums fit 32 bits.
-fn ends(lengths: impl Iterator<Item = u32>) -> Result<Narrow, Error> {
+fn ends(lengths: impl Iterator<Item = u32>) -> Result<Lazy<Narrow>, Error> {
     let mut end = 0u32;
     let ends = lengths.map(|length| {
         end.checked_add(length).map(|next| {
@@ -103,7 +103,7 @@ impl TryFrom<Wire> for Directory {
         let heaps = wire.heap_words.into_iter().map(|(id, words)| Ok((id, ends(words.into_iter())?)));
         Ok(Directory {
             line_ends: ends(wire.rows.iter().map(|&rows| u32::from(rows).div_ceil(DATA as u32)))?,
-            rows: wire.rows.iter().copied().map(i64::from).collect(),
+            rows: Narrow::from_iter(wire.rows.iter().copied().map(i64::from)).into(),
             flags: wire.flags.iter().copied().map(i64::from).collect(),
             snapshots: snapshots.collect::<Option<_>>().ok_or(Error::Malformed)?,
             minutes: from_steps(&wire.minutes),

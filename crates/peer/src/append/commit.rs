@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 use std::time::UNIX_EPOCH;
 
-use catalog::{Behind, Command, Commit, Outcome, Refusal, View};
+use catalog::{Behind, Command, Commit, Outcome, Pieces, Refusal, View};
 use layout::{AppendId, GroupId, HOUR, Snapshot, Summary, Table, TableId};
 
+use super::deliver::{Attempt, may_list};
 use super::times::Times;
 use super::{Ack, Envelope, Producer, lookup};
+use crate::salvage::Notice;
 use crate::{Error, Peer};
 
 /// Rows may be dated an hour and this part of their retention ahead, and still share a stripe with the others.
@@ -19,11 +21,29 @@ pub(super) const NOWHERE: GroupId = GroupId(u64::MAX);
 pub(super) type GoneOn = parking_lot::Mutex<BTreeMap<(Snapshot, TableId, String), u64>>;
 const MOST_GONE_ON: usize = 4096;
 
+/// What the catalog has said. Only [`Peer::acknowledge`] makes of it what a client may hear.
+pub(super) struct Committed {
+    ack: Ack,
+    table: TableId,
+    /// `None` without rows, and for the retry of an append from before version 4.
+    by: Option<Pieces>,
+    /// Whether this peer's view may lack a leap that came before the commit.
+    needs_view: bool,
+    /// That of the snapshots' numbers in this peer's view before it asked.
+    offset: u64,
+}
+
+impl Committed {
+    pub fn snapshot(&self) -> Snapshot {
+        self.ack.snapshot
+    }
+}
+
 /// What a producer is told. `None` if another attempt may succeed.
 pub(crate) fn error_of(refusal: Refusal, table: &Table) -> Option<Error> {
     Some(match refusal {
         Refusal::StaleSequence { latest } => Error::StaleSequence { latest },
-        Refusal::SequenceOfDroppedTable { latest } => Error::SequenceOfDroppedTable { latest },
+        Refusal::SequenceOfDroppedTable { latest, .. } => Error::SequenceOfDroppedTable { latest },
         Refusal::StaleGeneration => Error::StaleGeneration,
         Refusal::ForeignProducer => Error::ForeignProducer,
         Refusal::TooMany => Error::TooManyProducers,
@@ -51,26 +71,30 @@ impl Peer {
         table: &Table,
         commit: Commit,
         times: Option<&Times<'_>>,
-    ) -> Result<Result<Ack, Snapshot>, Error> {
+    ) -> Result<Result<Committed, Snapshot>, Error> {
         let Commit { group, append, born, .. } = commit;
-        let ack = |snapshot, rows, behind: Option<Behind>| {
+        let (own, offset) = (Pieces { group, append }, self.0.catalog.view().common().lost.offset());
+        let committed = async |snapshot, rows, behind: Option<Behind>, by: Option<Pieces>, needs_view| {
+            if by != Some(own) && born < snapshot && group != NOWHERE {
+                self.disown_unless_committed(table.id, own, snapshot).await;
+            }
             let expired =
                 behind.map_or(0, |it| times.map_or(it.rows, |times| times.count_before(it.horizon)));
-            Ok(Ok(Ack { snapshot, rows, expired }))
+            Ok(Ok(Committed {
+                ack: Ack { snapshot, rows, expired },
+                table: table.id,
+                by,
+                needs_view,
+                offset,
+            }))
         };
         match self.propose_by_name(table, commit, times).await? {
             (decided, Outcome::Committed { snapshot, rows, behind }) => {
-                if born < snapshot && snapshot < decided && group != NOWHERE {
-                    self.disown_unless_committed(table.id, group, append, snapshot).await;
-                } else if snapshot == decided && group != NOWHERE {
-                    self.note_reply(group, append, snapshot).await;
-                }
-                ack(snapshot, rows, behind)
+                let by = (snapshot == decided && rows > 0 && group != NOWHERE).then_some(own);
+                committed(snapshot, rows, behind, by, false).await
             }
-            (snapshot, Outcome::CommittedAlongside { rows, behind }) => {
-                self.0.catalog.view_at(snapshot, None).await?;
-                self.disown_unless_committed(table.id, group, append, snapshot).await;
-                ack(snapshot, rows, behind)
+            (_, Outcome::CommittedBefore { snapshot, rows, behind, by }) => {
+                committed(snapshot, rows, behind, Some(by), true).await
             }
             (snapshot, Outcome::Refused(Refusal::MayBeLate)) => {
                 // The next copy counts only if it is born after the refusal.
@@ -80,6 +104,27 @@ impl Peer {
             (snapshot, Outcome::Refused(refusal)) => error_of(refusal, table).map_or(Ok(Err(snapshot)), Err),
             (_, other) => unreachable!("a commit gave {other:?}"),
         }
+    }
+
+    /// Waits for the receipts. Without them the client is told that the outcome is unknown, and its retry asks for them again.
+    pub(super) async fn acknowledge(&self, committed: Committed, attempts: &[Attempt]) -> Result<Ack, Error> {
+        let (catalog, Committed { ack, table, by, needs_view, offset }) = (&self.0.catalog, committed);
+        let Some(pieces) = by else { return Ok(ack) };
+        let (mut view, has_leapt) = (catalog.view(), |view: &View| view.common().lost.offset() != offset);
+        if needs_view || view.gate().floor >= format::V4 && has_leapt(&view) {
+            view = catalog.view_at(ack.snapshot, None).await.or(Err(Error::NoQuorum))?;
+        }
+        if view.gate().floor < format::V4 {
+            return Ok(ack);
+        }
+        // A receipt names this view's history. After a leap that may be another than the one which answered.
+        if has_leapt(&view) && (view.has_lost(ack.snapshot) || !may_list(&view, table, pieces, ack.snapshot))
+        {
+            return Err(Error::NoQuorum);
+        }
+        let notice = Notice::of(&view, pieces.append, ack.snapshot).ok_or(Error::NoQuorum)?;
+        drop(view);
+        self.confirm_commit(pieces.group, notice, attempts).await.then_some(ack).ok_or(Error::NoQuorum)
     }
 
     /// A commit names its table by id, and the table may have come back from the trash under another name than the one
@@ -97,11 +142,17 @@ impl Peer {
         }
         let (decided_at, outcome) = catalog.propose(self.with_its_count(commit, times)).await?;
         let if_renamed = match outcome {
-            Outcome::Committed { snapshot, .. } if snapshot <= born => {
+            Outcome::Committed { snapshot, .. } | Outcome::CommittedBefore { snapshot, .. }
+                if snapshot <= born =>
+            {
                 Error::UnknownTable(table.name.clone())
             }
             // An earlier delivery of this very commit may have been stored, so the error must not be final.
-            Outcome::Committed { snapshot, .. } if snapshot < decided_at => Error::NoQuorum,
+            Outcome::Committed { snapshot, .. } | Outcome::CommittedBefore { snapshot, .. }
+                if snapshot < decided_at =>
+            {
+                Error::NoQuorum
+            }
             Outcome::Refused(
                 Refusal::StaleSequence { .. }
                 | Refusal::SequenceOfDroppedTable { .. }
@@ -123,7 +174,7 @@ impl Peer {
         digest: u64,
         envelope: &Envelope,
         times: Option<&Times<'_>>,
-    ) -> Result<Ack, Error> {
+    ) -> Result<Committed, Error> {
         let commit = Commit { digest, ..self.nowhere(table.id, rows, envelope) };
         self.check_last_recovery(envelope.last_recovery)?;
         self.commit(table, commit, times).await?.map_err(|_| Error::TooFewPeers)
@@ -138,7 +189,7 @@ impl Peer {
         digest: u64,
         envelope: &Envelope,
         times: &Times<'_>,
-    ) -> Result<Option<Ack>, Error> {
+    ) -> Result<Option<Committed>, Error> {
         let may_be_used = |(key, (_, sequence)): (_, &(String, u64))| {
             self.0.writer.gone_on.lock().get(&key).is_none_or(|seen| seen >= sequence)
         };
@@ -184,7 +235,12 @@ impl Peer {
     pub(super) async fn is_committed(&self, table: TableId, producer: Producer) -> Result<bool, Error> {
         let commit = self.nowhere(table, 1, &Envelope { producer, ..Envelope::default() });
         let (_, outcome) = self.0.catalog.propose(Command::Commit(commit)).await?;
-        Ok(matches!(outcome, Outcome::Committed { .. } | Outcome::Refused(Refusal::StaleSequence { .. })))
+        Ok(matches!(
+            outcome,
+            Outcome::Committed { .. }
+                | Outcome::CommittedBefore { .. }
+                | Outcome::Refused(Refusal::StaleSequence { .. })
+        ))
     }
 
     /// See [`Commit::outlasts`]. If this peer's own clock is wrong, that only changes which rows share a stripe.
@@ -198,7 +254,7 @@ impl Peer {
     }
 
     /// A commit in no group, which can add no rows.
-    fn nowhere(&self, table: TableId, rows: u64, envelope: &Envelope) -> Commit {
+    pub(super) fn nowhere(&self, table: TableId, rows: u64, envelope: &Envelope) -> Commit {
         let (append, born) = (AppendId(self.0.host.random()), self.0.catalog.view().snapshot());
         let summary = Summary { rows, ..Summary::default() };
         Commit {

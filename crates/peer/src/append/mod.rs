@@ -1,4 +1,4 @@
-//! An append: encode once, get 14 pieces synced in some group, commit.
+//! An append: encode once, get 14 pieces synced in some group, commit, get five receipts synced.
 //!
 //! The pieces may go to several groups at once, but one commit at a time is proposed, only for a group whose 14
 //! members have all synced, and another only after the catalog has refused the last for good. So at most one
@@ -10,13 +10,13 @@ mod deliver;
 mod digest;
 mod encode;
 mod lookup;
+mod notes;
 mod retries;
 #[cfg(test)]
 pub(crate) mod tests;
 mod times;
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -29,6 +29,7 @@ use store::Store;
 use tokio::time::Instant;
 
 pub use self::admission::Admission;
+use self::commit::Committed;
 pub(crate) use self::commit::error_of;
 use self::deliver::{Attempt, Delivery};
 pub use self::retries::least_width;
@@ -62,6 +63,8 @@ pub struct Envelope {
     pub body: Option<u64>,
     /// Whether nothing but a name says which table it is for, so that it may have been meant for an earlier one.
     pub is_by_name: bool,
+    /// Whether its rows are refused once the table has got a column, or has had producers forgotten.
+    pub is_for_unchanged_table: bool,
     /// Whether names that the table lacks were passed over in reading the rows.
     pub ignores_unknown: bool,
 }
@@ -85,8 +88,6 @@ pub(crate) struct Writer {
     pub slots: deliver::Slots,
     /// Each append that began with no alarm for lost commits has a receiver, until it has disowned its attempts.
     pub before_the_alarm: tokio::sync::watch::Sender<()>,
-    /// Whether the members wrote the last receipt before this peer had.
-    pub has_slow_receipts: AtomicBool,
 }
 
 impl Writer {
@@ -107,7 +108,6 @@ impl Writer {
             sender: deliver::Sender::new(net),
             slots: deliver::Slots::new(store),
             before_the_alarm: Default::default(),
-            has_slow_receipts: AtomicBool::new(false),
         }
     }
 }
@@ -123,9 +123,9 @@ pub(crate) fn is_of_a_listener(producer: &str) -> bool {
 }
 
 impl Peer {
-    /// The name under which this peer's listener of that number appends.
-    pub fn producer_of_listener(&self, number: usize) -> String {
-        format!("{LISTENER}{}-{number}", self.id())
+    /// The name under which this peer's listeners append the batches of that series.
+    pub fn producer_of_listener(&self, series: u64) -> String {
+        format!("{LISTENER}{}-{series:016x}", self.id())
     }
 
     /// Appends on this peer's own authority. `rows` must have the table's schema. If the future
@@ -139,7 +139,7 @@ impl Peer {
         self.append_in(table, rows, &Envelope { producer, ..Envelope::default() }).await
     }
 
-    pub(crate) async fn append_in(
+    pub async fn append_in(
         &self,
         table: &Arc<Table>,
         rows: RecordBatch,
@@ -192,7 +192,8 @@ impl Peer {
                 let earlier = Box::pin(self.recall_by_width(table, count, &digests, envelope)).await;
                 earlier.and_then(|ack| ack.ok_or(stale))
             }
-            (ack, _) => ack,
+            (Ok(committed), _) => self.acknowledge(committed, &attempts).await,
+            (Err(error), _) => Err(error),
         };
         metrics.appends.record(&ack, admission.asked.elapsed());
         ack.inspect(|ack| {
@@ -214,7 +215,7 @@ impl Peer {
         }
         match self.commit_nowhere(table, 1, 0, envelope, None).await {
             Err(Error::TooFewPeers | Error::TooManyProducers) => Ok(None),
-            earlier => earlier.map(Some),
+            earlier => self.acknowledge(earlier?, &[]).await.map(Some),
         }
     }
 
@@ -229,7 +230,7 @@ impl Peer {
         digests: &[u64],
         envelope: &Envelope,
         attempts: &mut Vec<Attempt>,
-    ) -> Result<Ack, Error> {
+    ) -> Result<Committed, Error> {
         let &Envelope { ref producer, last_recovery, .. } = envelope;
         if rows.num_rows() == 0 {
             // The catalog would note the sequence even in a table that has got another name.
@@ -264,6 +265,11 @@ impl Peer {
             if view.recovered_at() != recovered_at || view.has_lost(table.schema.altered()) {
                 break;
             }
+            // The catalog takes no commit that was born before a forgetting, which covers those that this view lacks.
+            let is_changed = |now: &Arc<Table>| now.schema.altered() != table.schema.altered();
+            if envelope.is_for_unchanged_table && view.table_by_id(table.id).is_some_and(is_changed) {
+                return Err(Error::Overtaken);
+            }
             let horizon = view.retention(table.id).map_or(i64::MIN, Retention::horizon);
             let is_behind = summary.time.is_some_and(|(first, _)| first < horizon);
             let due = view.common().due_horizon(table.id).map_or(horizon, |due| due.max(horizon));
@@ -287,7 +293,7 @@ impl Peer {
                 request: Some(envelope.request(expired)),
             };
             match self.commit(table, commit, Some(&times)).await? {
-                Ok(ack) => return Ok(ack),
+                Ok(committed) => return Ok(committed),
                 Err(refused_at) => _ = self.0.catalog.view_at(refused_at, None).await,
             }
             // Only after a refusal, since a retry of what has been committed gets its first reply.

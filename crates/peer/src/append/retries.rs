@@ -70,7 +70,7 @@ impl Peer {
                 reply,
                 Err(Error::StaleSequence { .. } | Error::TooFewPeers | Error::TooManyProducers)
             ) {
-                return reply.map(Some);
+                return self.acknowledge(reply?, &[]).await.map(Some);
             }
         }
         Ok(None)

@@ -2,7 +2,7 @@
 //!
 //! It counts rounds, not time, so a detector that was itself frozen blames nobody for it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use catalog::{Command, PeerInfo, View};
 use net::PeerId;
@@ -26,11 +26,12 @@ struct Record {
 }
 
 impl Record {
-    fn after(self, rounds: u32, here: bool, peer: &PeerInfo) -> Record {
+    /// If the peer is of no use, the rounds `cost` so much of its grace.
+    fn after(self, rounds: u32, cost: u32, here: bool, peer: &PeerInfo) -> Record {
         let is_of_use = here && !peer.is_full();
         Record {
             missed: if here { 0 } else { self.missed.saturating_add(rounds) },
-            debt: if is_of_use { self.debt.saturating_sub(rounds) } else { self.debt.saturating_add(rounds) },
+            debt: if is_of_use { self.debt.saturating_sub(rounds) } else { self.debt.saturating_add(cost) },
             was_full: self.was_full || peer.is_full(),
         }
     }
@@ -39,25 +40,62 @@ impl Record {
 /// Every peer keeps one, also while it stands by, so that a change of detector gives nobody a new grace.
 pub(super) struct Liveness {
     grace_rounds: u32,
+    /// A peer that is away with its zone uses up its grace more slowly, in so many rounds. So once most of the zone is back,
+    /// the last to start still have what is left of theirs.
+    zone_grace_rounds: u32,
+    away_with_zone: BTreeSet<PeerId>,
+    /// The rounds counted so far.
+    counted: u64,
     outnumbered: u32,
     records: BTreeMap<PeerId, Record>,
 }
 
 impl Liveness {
     pub fn new(grace_rounds: u32) -> Liveness {
-        Liveness { grace_rounds: grace_rounds.max(DOWN_AFTER), outnumbered: 0, records: BTreeMap::new() }
+        let (grace_rounds, (away_with_zone, counted, outnumbered, records)) =
+            (grace_rounds.max(DOWN_AFTER), Default::default());
+        Liveness {
+            grace_rounds,
+            zone_grace_rounds: grace_rounds,
+            away_with_zone,
+            counted,
+            outnumbered,
+            records,
+        }
+    }
+
+    /// It is never shorter than the usual grace.
+    pub fn with_zone_grace(self, rounds: u32) -> Liveness {
+        Liveness { zone_grace_rounds: rounds.max(self.grace_rounds), ..self }
+    }
+
+    pub fn note_outages(&mut self, away_with_zone: BTreeSet<PeerId>) {
+        self.away_with_zone = away_with_zone;
+    }
+
+    /// How much of its grace the next rounds cost a peer that is of no use in them.
+    fn cost(&self, rounds: u32, peer: PeerId) -> u32 {
+        let slowed =
+            |counted: u64| counted * u64::from(self.grace_rounds) / u64::from(self.zone_grace_rounds);
+        match self.away_with_zone.contains(&peer) {
+            true => (slowed(self.counted + u64::from(rounds)) - slowed(self.counted)) as u32,
+            false => rounds,
+        }
     }
 
     /// For rounds in which this peer has not seen for itself, and goes by the catalog's marks.
     pub fn follow<'a>(&mut self, peers: impl Iterator<Item = &'a PeerInfo>, rounds: u32) {
         let earlier = std::mem::take(&mut self.records);
         for peer in peers {
-            let record = earlier.get(&peer.id).copied().unwrap_or_default().after(rounds, peer.up, peer);
+            let cost = self.cost(rounds, peer.id);
+            let record =
+                earlier.get(&peer.id).copied().unwrap_or_default().after(rounds, cost, peer.up, peer);
             let debt = record.debt.min(self.grace_rounds);
             if debt > 0 || record.was_full {
                 self.records.insert(peer.id, Record { missed: 0, debt, ..record });
             }
         }
+        self.counted += u64::from(rounds);
     }
 
     /// How much of their grace peers have used up, for a detector that has just begun.
@@ -89,13 +127,19 @@ impl Liveness {
         let down_after = if crowd { DOWN_IN_A_CROWD_AFTER } else { DOWN_AFTER };
         let (earlier, mut commands) = (std::mem::take(&mut self.records), Vec::new());
         for (peer, here) in answers {
-            let record = earlier.get(&peer.id).copied().unwrap_or_default().after(1, here, peer);
+            let record = earlier.get(&peer.id).copied().unwrap_or_default().after(
+                1,
+                self.cost(1, peer.id),
+                here,
+                peer,
+            );
             if here != peer.up && (here || record.missed >= down_after) {
                 tracing::info!(peer = %peer.id, up = here, "a peer of the cell has come or gone");
                 commands.push(Command::SetUp { peer: peer.id, up: here });
             }
             self.records.insert(peer.id, Record { debt: record.debt.min(self.grace_rounds), ..record });
         }
+        self.counted += 1;
         Some(commands)
     }
 
@@ -186,6 +230,30 @@ mod tests {
             play(&mut liveness, &mut peers, &[1]);
             assert!(liveness.has_no_grace(PeerId(0)));
         }
+    }
+
+    #[test]
+    fn a_zone_uses_up_its_grace_slowly_and_its_last_peer_keeps_the_rest() {
+        let (mut liveness, mut peers) = (Liveness::new(10).with_zone_grace(100), cell());
+        let expired =
+            |liveness: &Liveness| Vec::from_iter((0..4).filter(|&id| liveness.has_no_grace(PeerId(id))));
+        liveness.note_outages([0, 1, 2].map(PeerId).into());
+        play(&mut liveness, &mut peers, &[4; 50]);
+        assert_eq!(expired(&liveness), [3]);
+
+        let (mut staying_out, mut same) = (Liveness::new(10).with_zone_grace(100), peers.clone());
+        liveness.debts().into_iter().for_each(|(peer, debt)| staying_out.inherit(peer, debt));
+        staying_out.note_outages([0, 1, 2].map(PeerId).into());
+        staying_out.follow(same.iter(), 49);
+        assert_eq!(expired(&staying_out), [3]);
+        play(&mut staying_out, &mut same, &[4]);
+        assert_eq!(expired(&staying_out), [0, 1, 2, 3]);
+
+        liveness.note_outages(BTreeSet::new());
+        play(&mut liveness, &mut peers, &[1; 4]);
+        assert_eq!(expired(&liveness), [0u32; 0]);
+        play(&mut liveness, &mut peers, &[1]);
+        assert_eq!(expired(&liveness), [0]);
     }
 
     #[test]

@@ -89,8 +89,10 @@ impl Peer {
         let (sender, called) = watch::channel(Called { by_any: now, by_senior: now });
         let gauges = Gauges { readings: self.start_probing(), stopwatch: self.start_stopwatch() };
         let settings = self.0.config.settings;
+        let [grace, zone_grace] =
+            [settings.grace_ms, settings.zone_grace_ms].map(|ms| rounds(Duration::from_millis(ms)));
         let waits = Waits {
-            liveness: Arc::new(Mutex::new(Liveness::new(rounds(Duration::from_millis(settings.grace_ms))))),
+            liveness: Arc::new(Mutex::new(Liveness::new(grace).with_zone_grace(zone_grace))),
             planner: Planner::new(Duration::from_millis(settings.stripe_age_ms)),
             purger: Purger::new(&settings),
         };
@@ -134,6 +136,7 @@ impl Peer {
             let view = self.0.catalog.view();
             let passed = rounds(counted.elapsed());
             counted += ROUND * passed;
+            waits.liveness.lock().note_outages(view.away_with_their_zones());
             // A peer that was frozen has seen nothing.
             waits.liveness.lock().follow(view.peers_of(view.cell()), passed.min(LONGEST_NAP));
             let cell: Vec<_> = view.peers_of(view.cell()).map(|peer| seniority(peer.id)).collect();
@@ -195,6 +198,7 @@ impl Peer {
             for &(peer, debt) in debts.filter(|(peer, _)| !view.is_up(*peer) && !answers.contains_key(peer)) {
                 liveness.lock().inherit(peer, debt);
             }
+            liveness.lock().note_outages(view.away_with_their_zones());
             let Some(mut commands) = liveness.lock().record(present) else {
                 unheard = if answers.len() < layout::DATA { unheard + 1 } else { 0 };
                 if unheard == UNHEARD_ROUNDS {
@@ -281,7 +285,7 @@ impl Peer {
             decided = self.propose_all(vec![command]).await;
         }
         decided
-            && self.propose_all(plan::moves(&view(), &leaving)).await
+            && self.propose_all(view().next_moves(&leaving)).await
             && self.propose_all(self.vacate_slots(&view(), &leaving).await).await
     }
 }

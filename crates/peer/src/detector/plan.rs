@@ -1,8 +1,8 @@
-//! Which stripes to close and to move, and which groups to retire. No I/O.
+//! Which stripes to close, when to rebalance, and which groups to retire. No I/O.
 //!
 //! It remembers only how long things have been as they are. A new detector starts those clocks again, which costs time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catalog::{Command, Settings, Stripe, View};
@@ -19,11 +19,6 @@ const FOLD_AFTER: Duration = Duration::from_secs(3);
 const REBALANCE_AFTER: Duration = Duration::from_secs(10);
 /// Open in a cell at once.
 const MOST_DETOURS: usize = 32;
-/// A round begins as many moves as bring the cell's to this number. So repair goes as fast as the members end them, and
-/// commits are not kept waiting behind a whole peer's stripes.
-const MOVING_AT_ONCE: usize = 2048;
-/// And at least so many, since moves that cannot end must not hold up the others.
-const LEAST_MOVES: usize = 128;
 
 #[derive(Clone, Copy)]
 struct Growth {
@@ -120,34 +115,4 @@ impl Planner {
 /// Those of `leaving` that the cell can do without. Nothing is moved off a draining peer while appends need it.
 pub(super) fn spared(view: &View, leaving: &[PeerId]) -> Vec<PeerId> {
     leaving.iter().copied().filter(|&peer| !view.is_needed_though_draining(peer)).collect()
-}
-
-/// Moves stripes off those who are leaving, the most endangered first, and folds closed groups into their homes.
-pub(super) fn moves(view: &View, leaving: &[PeerId]) -> Vec<Command> {
-    let unsettled = view.groups().filter(|group| !group.open || !group.fits(leaving, &[]));
-    let down: BTreeMap<GroupId, usize> = unsettled
-        .map(|group| (group.id, group.members.iter().filter(|&&peer| !view.is_up(peer)).count()))
-        .collect();
-    let mut by_danger = BTreeMap::<_, VecDeque<_>>::new();
-    for cohort in view.cohorts() {
-        let danger = down.get(&cohort.group);
-        if danger.is_some() || cohort.moving_to.is_some() {
-            by_danger.entry(danger).or_default().push_back(view.relocate_all(cohort, leaving));
-        }
-    }
-    let most = MOVING_AT_ONCE.saturating_sub(view.moving_stripes().len()).max(LEAST_MOVES);
-    by_danger.into_values().rev().flat_map(by_turns).take(most).collect()
-}
-
-/// One from each in turn, so that the members of all groups have work.
-fn by_turns<T>(mut sources: VecDeque<impl Iterator<Item = T>>) -> impl Iterator<Item = T> {
-    std::iter::from_fn(move || {
-        loop {
-            let mut source = sources.pop_front()?;
-            if let Some(item) = source.next() {
-                sources.push_back(source);
-                return Some(item);
-            }
-        }
-    })
 }

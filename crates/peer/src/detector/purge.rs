@@ -74,7 +74,7 @@ impl Purger {
                 view.salvage().is_some_and(|salvage| self.is_of_age(salvage.age))
                     && view.common().remainders().all(|left| left.is_nothing())
             }
-            Purged::Expired(_) | Purged::All => false,
+            Purged::Expired(_) | Purged::All | Purged::Texts => false,
         }
     }
 

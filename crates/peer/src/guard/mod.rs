@@ -23,7 +23,7 @@ use store::StoreError;
 use tokio::time::Instant;
 
 use crate::detector::purge::Purger;
-use crate::{Peer, reported, scram};
+use crate::{Peer, companion, reported, scram};
 
 /// Other peers' commits may be waiting in the same batch.
 const ASK_LIMIT: Duration = Duration::from_millis(500);
@@ -138,6 +138,9 @@ impl Leader {
             Command::AddColumn { table, ref name, .. } => {
                 let addition = view.table_by_id(table).and_then(|table| reported::addition(table, name));
                 addition.map(|addition| *command = addition).is_some()
+            }
+            Command::CreateTable { ref name, .. } => {
+                companion::creation(&view, name).map(|creation| *command = creation).is_some()
             }
             Command::Purge { what, .. } => self.purger.is_due(&view, what),
             // Any peer may be the only one to remember a revocation that was given up.

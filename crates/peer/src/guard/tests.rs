@@ -67,6 +67,24 @@ async fn a_peer_may_add_only_the_reported_columns_and_the_leader_defines_them() 
 }
 
 #[tokio::test]
+async fn a_peer_may_create_only_a_companion_and_the_leader_defines_it() {
+    let cluster = Cluster::start(15).await;
+    let columns = ["src_ip", "secret", "bytes"].map(|name| (name.to_owned(), Type::BigInt, true));
+    let schema = Box::new(Schema::new(columns.into(), None, Vec::new()).unwrap());
+    let create = |name: &str| Command::CreateTable { name: name.into(), schema: schema.clone() };
+    order_at(&cluster.peers[0], create("flows")).await;
+    let stolen = cluster.without_a_vote();
+    assert!(matches!(outcome(stolen, create("flows_reported"), None).await, Outcome::Table(_)));
+    for name in ["other", "other_reported", "t_reported", "flows_reported_reported"] {
+        assert_eq!(outcome(stolen, create(name), None).await, FORBIDDEN);
+    }
+    let companion = stolen.companion_of("flows").await.unwrap();
+    let has = ["src_ip", "reported_bytes", "secret", "bytes", "dst_ip"]
+        .map(|it| companion.schema.find(it).is_some());
+    assert_eq!(has, [true, true, false, false, false]);
+}
+
+#[tokio::test]
 async fn only_an_administrators_own_token_carries_an_administrators_command() {
     let cluster = Cluster::start(15).await;
     for (token, role) in [("analyst", Role::Read), ("shipper", Role::Append), ("former", Role::Admin)] {

@@ -53,7 +53,10 @@ pub fn declare_restore(
     let disk = OwnedDisk::unless_shared(disk, owner)?.map_err(RestoreError::AnothersCopy)?;
     let copy = catalog::StoredCopy::read(&disk, upgrade::PROGRAM)?;
     let saved = Saved::open(&disk)?;
-    let before = if let Stage::Declared { before } = saved.stage { before } else { saved.incarnation };
+    let (before, last_term) = match saved.stage {
+        Stage::Declared { before, last_term } => (before, last_term),
+        _ => (saved.incarnation, copy.last_term),
+    };
     if !(1..=copy.highest_restorable).contains(&incarnation.0) {
         return Err(RestoreError::OutOfRange(copy.highest_restorable));
     } else if incarnation <= before {
@@ -63,6 +66,6 @@ pub fn declare_restore(
     }
     // An older program would ignore the restore.
     catalog::demand_version(&disk, format::V4)?;
-    files::replace(&disk, FILE, [Saved::of(incarnation, Stage::Declared { before })])?;
+    files::replace(&disk, FILE, [Saved::of(incarnation, Stage::Declared { before, last_term })])?;
     Ok(if disk.list("catalog")?.is_empty() { Declared::WithoutACopy } else { Declared::OnACopy })
 }

@@ -98,7 +98,7 @@ mod tests {
 
     #[test]
     fn nobody_goes_back_or_against_the_command() {
-        let declared = Stage::Declared { before: Incarnation::FIRST };
+        let declared = Stage::Declared { before: Incarnation::FIRST, last_term: 1 };
         for saved in [Saved::of(Incarnation(10), Stage::Serving), Saved::of(Incarnation(8), declared)] {
             assert_eq!(follows(Own { saved, ..BLANK }, &met(28, |_| ())), [false; 2]);
         }

@@ -21,8 +21,9 @@ pub(crate) struct Saved {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Stage {
-    /// By the command, which may yet be repeated with another number. The copy was of the incarnation `before`.
-    Declared { before: Incarnation },
+    /// By the command, which may yet be repeated with another number. The copy was of the incarnation `before`, and its log
+    /// ended in `last_term`.
+    Declared { before: Incarnation, last_term: u64 },
     /// It has chosen to follow others, and the disk may still have the history that they abandoned.
     Leaving,
     /// That history is set aside.
@@ -60,6 +61,10 @@ impl Saved {
         let disk = host.disk().clone();
         let written = host.blocking(move || files::replace(&*disk, FILE, [self]).map(drop)).await;
         written.inspect_err(|error| tracing::warn!(%error, "cannot write {}", FILE.name)).is_ok()
+    }
+
+    pub fn last_term_of_copy(self) -> Option<u64> {
+        if let Stage::Declared { last_term, .. } = self.stage { Some(last_term) } else { None }
     }
 
     pub fn tell(self, net: &Net) {

@@ -46,7 +46,7 @@ impl Alarm {
         let remembered = host.blocking(move || super::memory::load(&*disk)).await?;
         let disk = host.disk().clone();
         let reported = host.blocking(move || super::evidence::load(&*disk)).await?;
-        let doubt = Doubt::load(store, remembered, reported).await;
+        let doubt = Doubt::load(store, remembered, saved.awaited.is_empty(), reported).await;
         Ok(move |catalog: &Catalog| {
             saved.lost.into_iter().for_each(|lost| catalog.alarm().raise(lost, Evidence::EarlierAlarm));
             let voters = saved.awaited.iter().copied().chain(catalog.voters()).collect();

@@ -1,11 +1,12 @@
 //! Asking the voters to vouch for the catalog, and keeping meanwhile what they may have forgotten. See [`recovery::Doubt`].
 //!
-//! A peer that has loose pieces also asks the running peers of its cell, since one of them may have the only receipt.
+//! A peer that has loose pieces also asks the running peers of its cell, which raise the alarm by their receipts. After a blackout
+//! it needs every member of each piece's group among them: only five need have a receipt, and four of those may have lost it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use catalog::{CellId, Command, View};
+use catalog::{CellId, Command, Group, View};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use layout::log::EntryId;
@@ -29,6 +30,8 @@ pub(crate) struct Doubt {
     state: Mutex<recovery::Doubt>,
     /// With neither rows nor a roster, it need not ask until it has rows or a vote.
     was_empty: bool,
+    /// The last snapshot that an earlier process is known to have been vouched for.
+    vouched_until: Snapshot,
     /// The pieces that were sealed or disowned before the start, and are still in the log.
     spent: BTreeSet<AppendId>,
     /// The paths of the store's notes at the start.
@@ -53,6 +56,7 @@ impl Doubt {
     pub async fn load(
         store: &Store,
         remembered: Option<EntryId>,
+        was_vouched: bool,
         reported: Vec<EntryId>,
     ) -> impl FnOnce(BTreeSet<PeerId>) -> Doubt + use<> {
         let (pieces, notes) = (store.unspent_pieces().await, store.notes().await);
@@ -62,6 +66,7 @@ impl Doubt {
         move |voters| Doubt {
             state: recovery::Doubt::at_start(pieces).into(),
             was_empty: !had_rows && voters.is_empty(),
+            vouched_until: Snapshot(remembered.filter(|_| was_vouched).map_or(0, |entry| entry.index)),
             spent,
             notes,
             tables: Mutex::default(),
@@ -195,10 +200,9 @@ impl Peer {
                 };
                 let (view, before) = (catalog.view(), states(&catalog.view()));
                 if pause == LONGEST_PAUSE && !std::mem::replace(&mut has_warned, true) {
-                    let down = voters.iter().filter(|&&it| view.peer(it).is_some_and(|it| !it.up));
                     tracing::warn!(
-                        down = ?Vec::from_iter(down),
-                        "appends that a blackout cut short are kept until its voters are back or removed"
+                        down = ?BTreeSet::from_iter(before.iter().filter(|it| !it.1).map(|it| it.0)),
+                        "appends that a blackout cut short are kept until its voters and their own peers are back or removed"
                     );
                 }
                 drop(view);
@@ -232,13 +236,34 @@ impl Peer {
         let mut verdict = self.poll(&view, voters.collect(), &before).await;
         if verdict == Verdict::Vouched && self.0.store.has_loose_pieces() {
             let running = view.peers_of(view.cell()).filter(|peer| peer.up).map(|peer| peer.id);
-            verdict = self.poll(&view, running.collect(), &BTreeSet::new()).await;
+            verdict = match self.may_miss_receipts(&view) {
+                true => Verdict::Missing,
+                false => self.poll(&view, running.collect(), &BTreeSet::new()).await,
+            };
         }
         if verdict == Verdict::Vouched {
             let Ok(latest) = self.0.catalog.latest().await else { return Verdict::Soon };
             doubt.state.lock().vouch(view.sight(), latest);
         }
         verdict
+    }
+
+    /// Whether the only one that still has the receipt of a loose piece may be down. If the view lacks its group, any peer of the cell may have been a member.
+    fn may_miss_receipts(&self, view: &View) -> bool {
+        let doubt = &self.0.doubt;
+        let down = view.peers_of(view.cell()).filter(|it| !it.up && !view.access().is_revoked(it.id));
+        let down = BTreeSet::from_iter(down.map(|peer| peer.id));
+        if down.is_empty() || view.gate().floor < format::V4 || view.sight().blackout <= doubt.vouched_until {
+            return false;
+        }
+        let is_short = |group: &Group| group.members.iter().any(|it| down.contains(it));
+        let is_suspect = |it: &Loose| doubt.suspects(view, it.append) && !doubt.spent.contains(&it.append);
+        self.0
+            .store
+            .loose_pieces()
+            .into_iter()
+            .filter(is_suspect)
+            .any(|it| view.group(it.group).is_none_or(is_short))
     }
 
     /// Only the voters of `before` can pass on that the others have vouched to them.

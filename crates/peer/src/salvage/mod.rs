@@ -23,6 +23,7 @@ mod plan;
 mod receipts;
 mod survey;
 mod unmarked;
+mod unsynced;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -39,7 +40,9 @@ pub(crate) use self::claims::Claims;
 pub(crate) use self::doubt::Doubt;
 pub(crate) use self::notes::Definitions;
 use self::receipts::Fates;
+pub(crate) use self::receipts::Notice;
 use self::survey::Survey;
+pub(crate) use self::unsynced::Unsynced;
 use crate::Peer;
 
 /// A search is repeated at ever longer intervals, for disks that could not be read, and at once when a peer comes or goes.
@@ -109,10 +112,8 @@ fn is_due_after_alarm(view: &View) -> bool {
 fn duty(view: &View, me: PeerId) -> Option<impl PartialEq + use<>> {
     let since = view.salvage()?.since;
     let peers = Vec::from_iter(view.peers_of(view.cell()).map(|peer| (peer.id, peer.up, peer.draining)));
-    (searcher(view, view.cell()) == Some(me)).then(|| {
-        let all_can_tell = receipts::may_yet_tell(view).all(|peer| peer.up);
-        (since, view.gate(), peers, all_can_tell, other_cells_in_the_dark(view), is_due_after_alarm(view))
-    })
+    (searcher(view, view.cell()) == Some(me))
+        .then(|| (since, view.gate(), peers, other_cells_in_the_dark(view), is_due_after_alarm(view)))
 }
 
 impl Peer {

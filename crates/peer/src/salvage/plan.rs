@@ -3,7 +3,7 @@
 //! Three rules make a restored table right:
 //!
 //! - **No acknowledged append is missed.** It had 14 synced pieces, so whatever ten peers have is taken, unless the catalog has it.
-//! - **Given-up rows were committed, and come once.** They were sealed, or have a receipt. Once all peers have told, other pieces are kept apart as uncertain,
+//! - **Given-up rows were committed, and come once.** They were sealed, or have a receipt. Other pieces are kept apart as uncertain,
 //!   but for those from before there were receipts. Of such attempts and retries that share a batch one is taken, and none if one is
 //!   committed or in a stripe. If that stripe needs silent peers, the others wait until those have answered or been removed.
 //! - **No value is wrong.** Rows are taken only with a definition that decodes their edition.
@@ -288,7 +288,6 @@ impl<'a> Plan<'a> {
         });
         // Only those with the same holders share a stripe, since a member that lacks one piece cannot use the others.
         let (mut groups, mut stripes) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
-        let mut is_waiting = false;
         for (&append, (piece, holders)) in pieces {
             let batch = self.batch_of(append);
             let is_awaited = batch.is_some_and(|batch| self.awaited.contains(&batch));
@@ -317,10 +316,6 @@ impl<'a> Plan<'a> {
             let is_uncertain = is_lookalike || fates.is_uncertain(append, piece.born);
             match group {
                 None => self.finds.remainder.unreadable_rows += piece.summary.rows,
-                Some(_) if fates.is_open(append, piece.born) => {
-                    is_waiting = true;
-                    self.finds.remainder.unreadable_rows += piece.summary.rows;
-                }
                 Some(_) if !self.spend(1) => break,
                 Some(group) => stripes
                     .entry((self.place_of(definition), is_uncertain, holders, group.clone()))
@@ -335,8 +330,6 @@ impl<'a> Plan<'a> {
             rows: if is_uncertain { Found::Uncertain(appends) } else { Found::Appends(appends) },
         };
         self.finds.finds.extend(stripes.into_iter().map(find));
-        // Or a purge could end the salvage between another cell's last report and this one's next.
-        self.finds.remainder.has_more |= is_waiting && self.finds.remainder.silent_peers == 0;
         taken
     }
 

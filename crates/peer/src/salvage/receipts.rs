@@ -1,23 +1,19 @@
 //! Knowing which pieces were committed, without the catalog.
 //!
-//! A member notes a [`Receipt`] when the feed puts an append into a stripe of its group, and a writer when its commit is answered.
-//! The client waits for no sync of either. A search asks all peers for them, and so learns each append's [`Fate`].
-//! A piece without one waits for the peers that have not told theirs, since one of them may be its writer.
-//! After a power cut the last second's commits may have none, so an append without one is *uncertain*, and is never just dropped.
+//! Five members sync a [`Receipt`] before a client hears of a commit (see `append::deliver::confirm`), and each notes one when the feed
+//! puts an append into a stripe of its group. A search asks the holders of the pieces, and so learns each append's [`Fate`].
+//! An append without one was never acknowledged, or all five disks have failed. It is *uncertain*, and is never just dropped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use catalog::{Cause, Stripe, View};
 use format::V4;
 use futures::StreamExt;
-use futures::future::ready;
-use futures::stream::FuturesUnordered;
 use layout::log::EntryId;
-use layout::{AppendId, DATA, Entry, GroupId, PARITY, Snapshot, StripeId};
-use net::{PeerId, Request, timing};
+use layout::{AppendId, Entry, Snapshot, StripeId};
+use net::Request;
 use recovery::Standing;
 use serde::{Deserialize, Serialize};
 use store::{Receipt, Source, Spared};
@@ -27,8 +23,6 @@ use super::survey::{Survey, up_in_cell};
 use crate::Peer;
 
 const RETRY: Duration = Duration::from_secs(10);
-/// A write without a sync takes microseconds. After this long, members are asked to write the writer's receipt too.
-const USUAL_WRITE: Duration = Duration::from_millis(100);
 
 /// What all the receipts of one append say.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -64,15 +58,6 @@ pub(super) struct Fates {
     of: BTreeMap<AppendId, Fate>,
     /// No receipts were kept before this. `None` if none are yet.
     since: Option<Snapshot>,
-    /// The peers, of any cell, that have not told and are not gone for good.
-    untold: BTreeSet<PeerId>,
-}
-
-/// The answers of the peers that were asked for receipts.
-#[derive(Default)]
-pub(super) struct Gathered {
-    told: Vec<Told>,
-    untold: BTreeSet<PeerId>,
 }
 
 /// What stands for a whole stripe of uncertain rows in a receipt. It outlasts all that names the stripe's appends.
@@ -80,14 +65,9 @@ fn mark_of(stripe: StripeId) -> AppendId {
     AppendId(stripe.0)
 }
 
-/// The removal of a dead peer may be waiting for the salvage to end.
-pub(super) fn may_yet_tell(view: &View) -> impl Iterator<Item = &catalog::PeerInfo> {
-    view.peers().filter(|peer| peer.up || !peer.draining)
-}
-
 impl Fates {
     /// `view` must be newer than the receipts.
-    pub fn judge(view: &View, survey: &Survey, Gathered { told, untold }: Gathered) -> Fates {
+    pub fn judge(view: &View, survey: &Survey, told: Vec<Told>) -> Fates {
         let since = told.iter().filter_map(|it| it.since).min().filter(|_| view.gate().floor >= V4);
         let mut of = BTreeMap::<_, Fate>::new();
         for receipt in told.iter().flat_map(|it| &it.receipts).filter(|_| view.gate().floor >= V4) {
@@ -102,7 +82,7 @@ impl Fates {
         for (entry, _) in sealed.filter(|it| survey.pieces.contains_key(&it.0.append)) {
             of.entry(entry.append).or_default().was_sealed = true;
         }
-        Fates { of, since, untold }
+        Fates { of, since }
     }
 
     /// Whether a search has made the stripe of uncertain rows, and some still are. `entries` are empty if nobody knows them.
@@ -112,11 +92,6 @@ impl Fates {
             true => entries.is_empty() || fates.any(|fate| !fate.is_committed),
             false => fates.any(Fate::is_apart),
         }
-    }
-
-    /// Whether a peer that has not told may have the append's only receipt.
-    pub fn is_open(&self, append: AppendId, born: Snapshot) -> bool {
-        !self.untold.is_empty() && self.is_uncertain(append, born) && !self.of(append).was_set_apart
     }
 
     pub fn of(&self, append: AppendId) -> Fate {
@@ -153,13 +128,28 @@ impl Request for TellReceipts {
     const NAME: &'static str = "peer.tell_receipts";
 }
 
-/// A writer's receipt, for a member to write in its place.
-#[derive(Serialize, Deserialize)]
-struct WriteReceipt(Receipt);
+/// A receipt on its way to a member.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Notice {
+    pub receipt: Receipt,
+    /// That of the snapshots' numbers in the writer's view. It rises at each blackout and each `recover`.
+    offset: u64,
+}
 
-impl Request for WriteReceipt {
-    type Reply = bool;
-    const NAME: &'static str = "peer.write_receipt";
+impl Notice {
+    pub fn of(view: &View, append: AppendId, snapshot: Snapshot) -> Option<Notice> {
+        Some(Notice {
+            receipt: receipt(view, append, snapshot, Source::Reply)?,
+            offset: view.common().lost.offset(),
+        })
+    }
+
+    /// Whether the member's view has lost the commit. It may have looked through its receipts since, and let the piece go.
+    fn is_too_late(&self, view: &View) -> bool {
+        let Receipt { snapshot, heard, .. } = self.receipt;
+        view.common().lost.offset() > self.offset
+            && (view.has_lost(snapshot) || view.has_forgotten_commit(heard, snapshot))
+    }
 }
 
 fn receipt(view: &View, append: AppendId, snapshot: Snapshot, source: Source) -> Option<Receipt> {
@@ -188,28 +178,32 @@ impl Peer {
             let known = earlier.stripe(stripe.id).map_or(0, |it| it.appends as usize);
             receipts.extend(receipts_in(view, &stripe, known));
         }
+        let earliest = receipts.iter().map(|it| it.snapshot).min();
         self.0.store.note_receipts(receipts);
+        earliest.into_iter().for_each(|it| self.0.unsynced_receipts.lock().note(it));
     }
 
-    /// For this peer's own commit, which the members may not hear of before all of them stop. Returns once the receipt would
-    /// outlast that, here or at a member. If neither can write it, the append is committed all the same.
-    pub(crate) async fn note_reply(&self, group: GroupId, append: AppendId, snapshot: Snapshot) {
-        let view = self.0.catalog.view();
-        let receipt = receipt(&view, append, snapshot, Source::Reply).filter(|_| view.gate().floor >= V4);
-        drop(view);
-        let Some(receipt) = receipt else { return };
-        let is_slow = &self.0.writer.has_slow_receipts;
-        let patience = if is_slow.load(Relaxed) { Duration::ZERO } else { USUAL_WRITE };
-        let is_written = tokio::select! {
-            biased;
-            is_written = self.0.store.write_receipt(receipt) => is_written,
-            () = async { sleep(patience).await; self.have_written(group, receipt).await } => {
-                return is_slow.store(true, Relaxed);
-            }
-        };
-        is_slow.store(false, Relaxed);
-        if !is_written {
-            self.have_written(group, receipt).await;
+    /// Says for each whether it is synced, and will be found if its commit is lost.
+    pub(crate) async fn keep_notices(&self, notices: Vec<Notice>) -> Vec<bool> {
+        let put = self.0.store.put_receipts(notices.iter().map(|it| it.receipt).collect()).await;
+        let is_synced = put.inspect_err(|error| tracing::debug!(%error, "cannot store receipts")).is_ok();
+        notices.iter().map(|it| is_synced && !it.is_too_late(&self.0.catalog.view())).collect()
+    }
+
+    /// Nothing waits for a disk that cannot sync them.
+    async fn sync_receipts(&self) {
+        let covered = self.0.unsynced_receipts.lock().begin_sync();
+        if let Err(error) = self.0.store.sync_receipts().await {
+            tracing::debug!(%error, "cannot sync receipts");
+        }
+        self.0.unsynced_receipts.lock().end_sync(covered);
+    }
+
+    /// Those of a stripe that has waited for its seal have long been synced, and it need not wait for later ones.
+    pub(crate) async fn sync_receipts_up_to(&self, snapshot: Snapshot) {
+        let needs_sync = self.0.unsynced_receipts.lock().has_any_up_to(snapshot);
+        if needs_sync {
+            self.sync_receipts().await;
         }
     }
 
@@ -226,9 +220,7 @@ impl Peer {
         let sync = async {
             loop {
                 sleep_until(self.0.host.next_tick()).await;
-                if let Err(error) = store.sync_receipts().await {
-                    tracing::debug!(%error, "cannot sync receipts");
-                }
+                self.sync_receipts().await;
             }
         };
         futures::future::join(begin, sync).await;
@@ -236,19 +228,12 @@ impl Peer {
 
     /// While a search may come, it spares what that may need of appends whose pieces are elsewhere or sealed.
     pub(super) async fn forget_old_receipts(&self) {
-        // While the catalog is down, a recovery may be about to come, and no member may have heard of this peer's last commits.
-        let has_replies = !self.0.store.receipts(|it| it.source == Source::Reply).await.is_empty();
-        if has_replies && self.fresh_view().await.is_err() {
-            return;
-        }
         let view = self.0.catalog.view();
         let may_be_searched = view.phase().is_searching() || self.standing(&view) != Standing::Member;
         let others = move |it: &Receipt| {
             let is_sought = it.source == Source::SetApart || view.has_lost(it.snapshot);
-            // The feed may have stopped before any member heard of it.
-            let is_unheard = it.source == Source::Reply && it.snapshot > view.snapshot();
             let is_mark = it.source == Source::SetApart && view.stripe(StripeId(it.append.0)).is_some();
-            is_unheard || is_mark || may_be_searched && is_sought
+            is_mark || may_be_searched && is_sought
         };
         let spared = Spared { of_earlier_processes: may_be_searched, others };
         if let Err(error) = self.0.store.forget_receipts(spared).await {
@@ -256,20 +241,7 @@ impl Peer {
         }
     }
 
-    /// Returns once one of five members has written it, or none will.
-    async fn have_written(&self, group: GroupId, receipt: Receipt) {
-        let (net, members) = (&self.0.net, self.0.catalog.view().group(group).map(|it| it.members));
-        let others = members.into_iter().flatten().filter(|&member| member != self.id()).take(PARITY + 1);
-        let tell = |member| net.within(timing::ANSWER, net.call(member, WriteReceipt(receipt)));
-        FuturesUnordered::from_iter(others.map(tell)).any(|it| ready(matches!(it, Some(Ok(true))))).await;
-    }
-
     pub(super) fn serve_receipts(&self) {
-        let store = self.0.store.clone();
-        self.0.net.serve(move |_, WriteReceipt(receipt)| {
-            let store = store.clone();
-            async move { store.write_receipt(receipt).await }
-        });
         let store = self.0.store.clone();
         self.0.net.serve(move |_, TellReceipts(appends)| {
             let store = store.clone();
@@ -281,46 +253,23 @@ impl Peer {
     }
 
     /// Asks of all that a search may take. `None` if a peer that was surveyed does not answer, since rows would seem uncertain for that.
-    pub(super) async fn gather_receipts(&self, view: &View, survey: &Survey) -> Option<Gathered> {
+    pub(super) async fn gather_receipts(&self, view: &View, survey: &Survey) -> Option<Vec<Told>> {
         let sealed = survey.fragments.keys().filter_map(|name| survey.spent.get(name)).flatten();
         let marks = survey.fragments.keys().map(|name| mark_of(name.id));
         let appends = BTreeSet::from_iter(
             survey.pieces.keys().copied().chain(sealed.map(|it| it.0.append)).chain(marks),
         );
         if view.gate().floor < V4 || appends.is_empty() {
-            return Some(Gathered::default());
+            return Some(Vec::new());
         }
-        let mut gathered =
-            Gathered { told: Vec::new(), untold: may_yet_tell(view).map(|it| it.id).collect() };
-        let near = BTreeSet::from_iter(up_in_cell(view).chain(self.0.strangers.borrow().iter().copied()));
-        if !self.ask_for_receipts(near.clone(), appends, &mut gathered).await.is_disjoint(&survey.answered) {
-            return None;
+        let peers = up_in_cell(view).chain(self.0.strangers.borrow().iter().copied()).collect();
+        let (mut answers, mut all) = (self.ask_peers(peers, TellReceipts(Arc::new(appends))), Vec::new());
+        while let Some((peer, told)) = answers.next().await {
+            if told.is_none() && survey.answered.contains(&peer) {
+                return None;
+            }
+            all.extend(told);
         }
-        // A recovery puts a writer that had changed its cell back into the other.
-        let known = BTreeSet::from_iter(gathered.told.iter().flat_map(|it| &it.receipts).map(|it| it.append));
-        let unknown = survey.pieces.iter().filter(|(append, (piece, holders))| {
-            holders.len() >= DATA && !known.contains(append) && view.salvages_piece(piece.group, piece.born)
-        });
-        let unknown = BTreeSet::from_iter(unknown.map(|(&append, _)| append));
-        let far = view.peers().filter(|peer| peer.up && !unknown.is_empty() && !near.contains(&peer.id));
-        self.ask_for_receipts(far.map(|peer| peer.id).collect(), unknown, &mut gathered).await;
-        Some(gathered)
-    }
-
-    /// Returns the peers that have not answered.
-    async fn ask_for_receipts(
-        &self,
-        mut peers: BTreeSet<PeerId>,
-        appends: BTreeSet<AppendId>,
-        gathered: &mut Gathered,
-    ) -> BTreeSet<PeerId> {
-        let mut answers = self.ask_peers(peers.clone(), TellReceipts(Arc::new(appends)));
-        while let Some((peer, answer)) = answers.next().await {
-            let Some(told) = answer else { continue };
-            peers.remove(&peer);
-            gathered.untold.remove(&peer);
-            gathered.told.push(told);
-        }
-        peers
+        Some(all)
     }
 }

@@ -1,5 +1,7 @@
 //! Queries on whole peers in one process, some of which answer pings and get no work done.
 
+mod parked;
+mod sharing;
 mod stand_ins;
 
 use std::num::NonZeroU16;
@@ -11,8 +13,10 @@ use arrow::datatypes::{DataType, Int64Type};
 use host::Priority;
 use layout::MINUTE;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::append::tests::Cluster;
+use crate::crowding::Admission;
 use crate::{Error, Options, Peer, Route, Settings};
 
 const ROWS: i64 = 100;
@@ -49,6 +53,38 @@ fn starve(peers: &[&Peer]) -> impl Sized + use<> {
 }
 
 #[tokio::test]
+async fn a_query_that_waits_for_room_gives_no_member_work() {
+    let cluster = Cluster::with_settings(14, Settings::default()).await;
+    let members = loaded(&cluster).await;
+    let (root, options, admission) = (members[0], Options::default(), Admission::new());
+    let (permit, text) = (root.authorize("root").await.unwrap(), "SELECT max(a) FROM logs");
+    let dealt = Arc::new(Notify::new());
+    for member in &members {
+        let dealt = dealt.clone();
+        member.net().on_frame(move |frame| {
+            if frame.name == "query.numbered_batch" {
+                dealt.notify_one();
+            }
+        });
+    }
+    let mut answering = Box::pin(root.answer(permit, text.into(), &options, Instant::now(), &admission));
+    let a_while = async {
+        // A query that had no need to wait would have been answered by now.
+        total(root, "SELECT 1", <_>::default()).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    };
+    tokio::select! {
+        biased;
+        _ = &mut answering => panic!("it was answered"),
+        () = dealt.notified() => panic!("it gave a member work"),
+        () = a_while => {}
+    }
+    admission.set(()).unwrap();
+    answering.await.unwrap();
+    dealt.notified().await;
+}
+
+#[tokio::test]
 async fn a_query_waits_for_no_peer_once_its_rows_are_deleted() {
     let cluster =
         Cluster::with_settings(14, Settings { trash_ms: 0, expiry_delay_ms: 0, ..Settings::default() }).await;
@@ -57,7 +93,7 @@ async fn a_query_waits_for_no_peer_once_its_rows_are_deleted() {
     for member in &members {
         let dealt = dealt.clone();
         member.net().on_frame(move |frame| {
-            if frame.name == "query.batch" {
+            if frame.name == "query.numbered_batch" {
                 dealt.notify_one();
             }
         });

@@ -7,6 +7,7 @@
 mod holders;
 mod lacking;
 mod map;
+mod progress;
 mod rollout;
 mod stutter;
 mod trash;
@@ -27,6 +28,8 @@ use tokio::time::timeout;
 pub(crate) use self::lacking::Looks;
 pub use self::map::Map;
 use self::map::Repairs;
+pub(crate) use self::progress::Backlogs;
+pub use self::progress::Behind;
 pub use self::rollout::Rollout;
 pub(crate) use self::stutter::Ticks;
 use crate::{Error, Peer};
@@ -53,9 +56,13 @@ pub struct Status {
     pub whereabouts: Vec<Whereabouts>,
     pub stripes: StripeCounts,
     pub rollups: RollupStatus,
+    pub mirrors: rebuild::Coverage,
+    pub listeners: progress::ListenerStatus,
     pub catalog: CatalogStatus,
     /// The tables whose retention has been neither set again nor confirmed since a recovery.
     pub retentions_held: Vec<String>,
+    /// The companions of tables of flows that keep their rows longer than those tables do, or whose tables were dropped.
+    pub outliving_companions: Vec<String>,
     /// Why no table's rows expire until an administrator confirms.
     pub expiry_held: Option<Hold>,
     /// How far the clocks have moved beyond the time that was seen to pass. Rows expire that much later.
@@ -63,6 +70,8 @@ pub struct Status {
     /// The time by which rows expire, since 1970. It is this peer's own until the clocks have been read.
     pub clock_seconds: i64,
     pub trash: Vec<trash::TrashEntry>,
+    /// The texts of views and rollups in the trash. `None` if no voter has told.
+    pub texts: Option<crate::texts::TextStatus>,
     /// From a recovery until what it gave up is purged.
     pub salvage: Option<crate::salvage::SalvageStatus>,
     pub versions: crate::upgrade::VersionStatus,
@@ -174,6 +183,7 @@ impl Request for SurveyCell {
 impl Peer {
     pub(crate) fn serve_status(&self) {
         self.serve_what_is_lacking();
+        self.serve_progress();
         let peer = self.clone();
         self.0.net.serve(move |asker, SurveyCell(cell, snapshot)| {
             let peer = peer.clone();
@@ -289,7 +299,11 @@ impl Peer {
         let serving = view.peers().filter(|peer| peer.up && !peer.draining);
         let has_enough_domains = BTreeSet::from_iter(serving.map(|peer| &peer.domain)).len() >= WIDTH;
         let spare = timeout(PATIENCE * 2, catalog.has_arbiters_to_spare(has_enough_domains));
-        let (surveys, robust, spare, writable, lost) = tokio::join!(surveys, robust, spare, writable, lost);
+        // The peers whose receipts have raised the alarm need not be voters.
+        let alarmed_at = view.salvage().filter(|_| view.phase().is_alarmed()).map(|salvage| salvage.since);
+        let texts = async { timeout(PATIENCE, self.text_status(fresh.as_ref()?)).await.ok()? };
+        let (surveys, (mirrors, listeners), robust, spare, writable, lost, texts) =
+            tokio::join!(surveys, self.progress(&view), robust, spare, writable, lost, texts);
         let [robust, spare, writable] = [robust, spare, writable].map(|it| fresh.is_some() && it == Ok(true));
         let mut all = Survey::default();
         let surveys = surveys.into_iter().collect::<Result<Vec<_>, _>>()?;
@@ -334,6 +348,8 @@ impl Peer {
                 stuttering: all.stuttering.iter().map(PeerId::to_string).collect(),
             },
             stripes: all.stripes,
+            mirrors,
+            listeners,
             rollups: RollupStatus {
                 names: view.rollups().map(|rollup| rollup.name.clone()).collect(),
                 pending: all.pending_rollups,
@@ -354,6 +370,7 @@ impl Peer {
                 .filter(|(_, retention)| retention.is_held)
                 .filter_map(|(table, _)| Some(view.table_by_id(table)?.name.clone()))
                 .collect(),
+            outliving_companions: crate::companion::outliving(&view),
             // A jump is of no concern while nothing can expire.
             expiry_held: view.clock().hold().filter(|&hold| {
                 hold == Hold::Recover || view.retentions().any(|(_, it)| it.period.is_some())
@@ -364,6 +381,7 @@ impl Peer {
                 |time| time / 1_000_000,
             ),
             trash: trash::list(&view, surveys.iter().map(|survey| &survey.trash)),
+            texts,
             salvage: crate::salvage::SalvageStatus::of(&view),
             versions: crate::upgrade::VersionStatus::of(&view),
             catalog: CatalogStatus {
@@ -373,7 +391,7 @@ impl Peer {
                 writable,
                 robust: complete && has_enough_domains,
                 complete,
-                lost_snapshot: lost.map(|snapshot| view.number_of(snapshot)),
+                lost_snapshot: lost.or(alarmed_at).map(|snapshot| view.number_of(snapshot)),
                 outgrown: surveys.iter().flat_map(|it| &it.outgrown).map(PeerId::to_string).collect(),
             },
         };

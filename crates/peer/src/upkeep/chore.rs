@@ -28,6 +28,8 @@ pub enum Chore {
     /// Only a closed stripe can be rebuilt, and appends to this one would have just 13 usable fragments.
     /// No piece can join a file either, which an open stripe has if the catalog has gone back to a backup.
     Close,
+    /// The same, because sealing a larger stripe would take more memory than this peer has. Pieces are taken meanwhile.
+    CloseEarly,
     Acquire,
     Seal,
     ReportSealed,

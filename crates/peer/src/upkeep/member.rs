@@ -1,4 +1,5 @@
 //! The loop that finds this peer's chores and runs a few at a time, the most endangered stripes first.
+//! Among those it acquires the newest first, since most queries are about them, and seals and deletes the oldest first.
 //!
 //! A stripe has one chore at a time. So a fragment is never reported while it is being deleted.
 
@@ -11,7 +12,7 @@ use catalog::View;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use layout::{PARITY, StripeId};
+use layout::{HOUR, StripeId};
 use recovery::Standing;
 use tokio::time::{Instant, sleep_until};
 
@@ -28,10 +29,13 @@ const FEW_TASKS: usize = 128;
 const LINE_UP: Duration = Duration::from_millis(100);
 /// The pace slows by as much again for each so many.
 const MANY_TASKS: usize = 4096;
-/// Queries do without a peer that lacks so many of its fragments. A few it fetches from stand-ins by itself.
+/// A query does without a peer that lacks so many fragments of its first day or later ones. A few it fetches from stand-ins by itself.
 const MANY_LACKING: usize = 32;
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LAST_RETRY: Duration = Duration::from_secs(4);
+
+/// The kind of chore whose stripes are reported together. Those that become due meanwhile wait for the next report.
+const ARRIVALS: usize = 3;
 
 /// A chore's kind, and how many of that kind may run at once.
 fn allowance(chore: Chore) -> (usize, usize) {
@@ -39,10 +43,11 @@ fn allowance(chore: Chore) -> (usize, usize) {
         Chore::Acquire => (0, REPAIRS_AT_ONCE),
         Chore::Seal => (1, 2),
         Chore::Close
+        | Chore::CloseEarly
         | Chore::ReportSealed
-        | Chore::ReportArrived
         | Chore::ReportForgotten(_)
         | Chore::Discard => (2, 64),
+        Chore::ReportArrived => (ARRIVALS, 256),
     }
 }
 
@@ -55,9 +60,11 @@ struct Task {
     to_hand_over: bool,
     /// Whether the view had the stripe. One that it lacked may only have been too new for it.
     is_listed: bool,
+    /// Of an `Acquire`: the day of the stripe's latest row. A stripe without times counts as the earliest.
+    last_day: Option<i64>,
 }
 
-type Finished = (StripeId, Result<(), ChoreError>);
+type Finished = (Vec<StripeId>, Result<(), ChoreError>);
 
 pub(super) struct Member {
     peer: Peer,
@@ -65,15 +72,18 @@ pub(super) struct Member {
     tasks: BTreeMap<StripeId, Task>,
     running: FuturesUnordered<BoxFuture<'static, Finished>>,
     /// For each kind of chore, how many are running, and the stripes that were due, the most endangered last.
-    kinds: [(usize, Vec<StripeId>); 3],
+    kinds: [(usize, Vec<StripeId>); 4],
     lined_up: Instant,
     standing: Standing,
+    /// Of the peer's memory.
+    budget: usize,
 }
 
 impl Member {
     pub fn new(peer: Peer) -> Member {
         let (view, tasks, running, kinds) = Default::default();
-        Member { peer, view, tasks, running, kinds, lined_up: Instant::now(), standing: Standing::Unvouched }
+        let (standing, budget) = (Standing::Unvouched, peer.0.host.memory().usage().budget);
+        Member { peer, view, tasks, running, kinds, lined_up: Instant::now(), standing, budget }
     }
 
     pub async fn run(mut self) {
@@ -99,7 +109,7 @@ impl Member {
                     self.follow();
                     self.review_newcomers();
                     self.end_lingering();
-                    self.peer.0.net.set_refilling(self.is_refilling());
+                    self.peer.0.net.set_refilling(self.last_day_lacking());
                     self.peer.drop_doomed(&self.view);
                     let commands = abandoned.sweep(&store, &self.view, Instant::now());
                     if tidying.is_empty() {
@@ -120,7 +130,9 @@ impl Member {
                 Some(()) = tidying.next() => {}
                 Some(()) = looking.next() => {}
                 Some(()) = warming.next() => {}
-                Some((stripe, outcome)) = self.running.next() => self.finished(stripe, outcome),
+                Some((stripes, outcome)) = self.running.next() => {
+                    stripes.into_iter().for_each(|stripe| self.finished(stripe, &outcome));
+                }
                 Ok(()) = damage.changed() => {
                     damaged = *damage.borrow_and_update();
                     self.review_damage();
@@ -150,10 +162,13 @@ impl Member {
         self.tasks.iter().all(|(&id, task)| task.chore == Chore::Acquire && self.is_newcomer(id))
     }
 
-    fn is_refilling(&self) -> bool {
+    /// The last day from which on the peer lacks many of its own fragments.
+    fn last_day_lacking(&self) -> Option<i64> {
         let mut lacking =
-            self.tasks.iter().filter(|&(&id, task)| task.chore == Chore::Acquire && !self.is_newcomer(id));
-        lacking.nth(MANY_LACKING - 1).is_some()
+            Vec::from_iter(self.tasks.iter().filter_map(|(&id, task)| Some((task.last_day?, id))));
+        lacking.sort_unstable();
+        let mut own = lacking.into_iter().rev().filter(|&(_, id)| !self.is_newcomer(id));
+        own.nth(MANY_LACKING - 1).map(|(day, _)| day)
     }
 
     fn is_newcomer(&self, id: StripeId) -> bool {
@@ -222,7 +237,10 @@ impl Member {
     }
 
     fn review(&mut self, id: StripeId) {
-        let (chore, is_listed) = (self.peer.chore(&self.view, id), self.view.stripe(id).is_some());
+        let chore =
+            self.peer.chore(&self.view, id).or_else(|| self.is_outgrown(id).then_some(Chore::CloseEarly));
+        let summary = self.view.stripe(id).map(|stripe| stripe.summary);
+        let is_listed = summary.is_some();
         let is_same = |task: &Task| (Some(task.chore), task.is_listed) == (chore, is_listed);
         if self.tasks.get(&id).is_some_and(|task| task.running || is_same(task)) {
             return;
@@ -234,9 +252,20 @@ impl Member {
         };
         if let Some(chore) = chore {
             let (due, to_hand_over) = (Instant::now(), chore == Chore::Discard && is_listed);
-            self.tasks
-                .insert(id, Task { chore, due, retry: FIRST_RETRY, running: false, to_hand_over, is_listed });
+            let last_day = summary
+                .filter(|_| chore == Chore::Acquire)
+                .map(|summary| summary.time.map_or(i64::MIN, |(_, last)| last.div_euclid(24 * HOUR)));
+            let (retry, running) = (FIRST_RETRY, false);
+            self.tasks.insert(id, Task { chore, due, retry, running, to_hand_over, is_listed, last_day });
         }
+    }
+
+    /// Whether this peer is a member of the open stripe, and has no memory for more of it.
+    fn is_outgrown(&self, id: StripeId) -> bool {
+        let Some(stripe) = self.view.stripe(id).filter(|stripe| !stripe.closed) else { return false };
+        let columns = self.view.table_by_id(stripe.table).map_or(0, |table| table.schema.columns().len());
+        self.peer.0.config.settings.catalog.outgrows(self.budget, columns, &stripe.summary, stripe.appends)
+            && self.peer.slot_in(&self.view, stripe.group).is_some()
     }
 
     fn end_lingering(&mut self) {
@@ -260,7 +289,9 @@ impl Member {
             let (kind, most) = allowance(task.chore);
             due.extend((!is_few || self.kinds[kind].0 < most).then_some((id, kind)));
         }
-        due.sort_by_cached_key(|&(id, _)| (self.danger(id), Reverse(id)));
+        due.sort_by_cached_key(|&(id, _)| {
+            (self.danger(id), self.tasks[&id].last_day.map(|day| (day, id)), Reverse(id))
+        });
         self.kinds.iter_mut().for_each(|(_, line)| line.clear());
         due.into_iter().for_each(|(id, kind)| self.kinds[kind].1.push(id));
         self.lined_up = now;
@@ -272,7 +303,9 @@ impl Member {
         if self.tasks.len() <= FEW_TASKS || self.running.is_empty() || now - self.lined_up >= pace {
             self.line_up(now);
         }
-        for (kind, (busy, line)) in self.kinds.iter_mut().enumerate() {
+        let (mut arrivals, is_reporting) = (Vec::new(), self.kinds[ARRIVALS].0 > 0);
+        let kinds = self.kinds.iter_mut().enumerate();
+        for (kind, (busy, line)) in kinds.filter(|&(kind, _)| kind != ARRIVALS || !is_reporting) {
             while let Some(id) = line.pop() {
                 let is_due =
                     |task: &&mut Task| !task.running && task.due <= now && allowance(task.chore).0 == kind;
@@ -288,29 +321,37 @@ impl Member {
                     task.due = now + linger;
                 } else {
                     (*busy, task.running) = (*busy + 1, true);
+                    if kind == ARRIVALS {
+                        arrivals.push(id);
+                        continue;
+                    }
                     let (peer, view) = (self.peer.clone(), self.view.clone());
                     let work = match task.to_hand_over {
                         true => async move { peer.hand_over(&view, id).await }.boxed(),
                         false => peer.perform(view, id, task.chore).boxed(),
                     };
-                    self.running.push(work.map(move |outcome| (id, outcome)).boxed());
+                    self.running.push(work.map(move |outcome| (vec![id], outcome)).boxed());
                 }
             }
         }
+        if !arrivals.is_empty() {
+            let (peer, view) = (self.peer.clone(), self.view.clone());
+            self.running.push(Box::pin(async move {
+                let outcome = peer.report_arrivals(&view, &arrivals).await;
+                (arrivals, outcome)
+            }));
+        }
     }
 
-    /// How many members are down. With too many it cannot be rebuilt now, and must not keep the others waiting.
     fn danger(&self, id: StripeId) -> Option<usize> {
-        let group = self.view.stripe(id).and_then(|stripe| self.view.group(stripe.group));
-        Some(group?.members.iter().filter(|&&member| !self.view.is_up(member)).count())
-            .filter(|&down| down <= PARITY)
+        self.view.danger(self.view.group(self.view.stripe(id)?.group)?)
     }
 
     /// If the same chore is still needed it waits, whether it failed or the view has yet to show its effect.
-    fn finished(&mut self, id: StripeId, outcome: Result<(), ChoreError>) {
+    fn finished(&mut self, id: StripeId, outcome: &Result<(), ChoreError>) {
         let linger = self.linger();
         let task = self.tasks.get_mut(&id).expect("a running task stays listed");
-        if let Err(error) = &outcome {
+        if let Err(error) = outcome {
             tracing::debug!(stripe = %id, chore = ?task.chore, %error, "a chore failed, and will be tried again");
         }
         self.kinds[allowance(task.chore).0].0 -= 1;

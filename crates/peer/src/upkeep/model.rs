@@ -106,7 +106,7 @@ impl World {
             return None;
         }
         match node.chore(me, node.view)? {
-            Chore::Close => self.catalog.closed = true,
+            Chore::Close | Chore::CloseEarly => self.catalog.closed = true,
             Chore::Acquire if self.holders(node.view.group) < NEEDED => return None,
             Chore::Acquire | Chore::Seal => {
                 (self.nodes[me].sealed, self.nodes[me].pieces) = (node.view.committed, 0)

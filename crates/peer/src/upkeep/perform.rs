@@ -14,10 +14,12 @@ use tokio::time::{Instant, sleep_until};
 use super::chore::{Chore, Holding, Seat, chore};
 use crate::Peer;
 
-/// Each holds ten fragments' symbols in memory.
+/// Each holds a fragment in memory, and ten members' symbols of a few columns.
 pub(super) const REPAIRS_AT_ONCE: usize = 2;
 /// Slow helpers are replaced as it goes. This only frees the place of a repair that is stuck all the same.
 const LONGEST_REPAIR: Duration = Duration::from_secs(300);
+/// It is given as long again for each so many appends, since it may have to piece them together one by one.
+const APPENDS_FOR_A_WAIT: u32 = 4096;
 
 #[derive(Debug, thiserror::Error)]
 pub(super) enum ChoreError {
@@ -148,13 +150,22 @@ impl Peer {
             catalog.heard_of(catalog.propose(command).await?.0).await;
             Ok::<_, ChoreError>(())
         };
-        let report = |group| propose(Command::Holds { stripe: id, group, peer, moves: stripe().moves });
         match chore {
-            Chore::Close => propose(Command::CloseStripe { stripe: id }).await?,
-            Chore::Acquire => tokio::time::timeout(LONGEST_REPAIR, self.acquire(&view, &stripe())).await??,
-            Chore::Seal => store.seal(&stripe().name()).await?,
-            Chore::ReportSealed => report(stripe().group).await?,
-            Chore::ReportArrived => report(stripe().moving_to.expect("the stripe is moving")).await?,
+            Chore::Close | Chore::CloseEarly => propose(Command::CloseStripe { stripe: id }).await?,
+            Chore::Acquire => {
+                let longest = LONGEST_REPAIR * (1 + stripe().appends / APPENDS_FOR_A_WAIT);
+                tokio::time::timeout(longest, self.acquire(&view, &stripe())).await??
+            }
+            Chore::Seal => {
+                // A file's last appends are not kept as loose pieces are, so this member must be able to raise the alarm for them itself.
+                self.sync_receipts_up_to(stripe().last).await;
+                store.seal(&stripe().name()).await?;
+            }
+            Chore::ReportSealed => {
+                propose(Command::Holds { stripe: id, group: stripe().group, peer, moves: stripe().moves })
+                    .await?
+            }
+            Chore::ReportArrived => self.report_arrivals(&view, &[id]).await?,
             Chore::ReportForgotten(slot) => propose(Command::HasHeld { stripe: id, peer, slot }).await?,
             Chore::Discard => {
                 // An old view may know neither the stripe nor this peer's seat in it.
@@ -172,6 +183,16 @@ impl Peer {
                     store.remove(clearance).await?;
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// `view` must ask for [`Chore::ReportArrived`] of each.
+    pub(super) async fn report_arrivals(&self, view: &View, ids: &[StripeId]) -> Result<(), ChoreError> {
+        let catalog = &self.0.catalog;
+        let reports = view.report_arrivals(self.id(), ids).into_iter().map(|report| catalog.propose(report));
+        for receipt in futures::future::join_all(reports).await {
+            catalog.heard_of(receipt?.0).await;
         }
         Ok(())
     }

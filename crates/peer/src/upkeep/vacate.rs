@@ -55,7 +55,8 @@ impl Peer {
                 && !cohort.past.is_empty()
                 && view.last_resort(&cohort.sample(), leaving, |_| true).is_some()
         });
-        let stripes = Vec::from_iter(stuck.flat_map(|cohort| cohort.stripes()).take(MOST_STRIPES));
+        let most = MOST_STRIPES.min(view.moves_in_a_round());
+        let stripes = Vec::from_iter(stuck.flat_map(|cohort| cohort.stripes()).take(most));
         let mut asked = BTreeMap::<PeerId, Vec<StripeId>>::new();
         for stripe in &stripes {
             view.former_holders(stripe).for_each(|peer| asked.entry(peer).or_default().push(stripe.id));

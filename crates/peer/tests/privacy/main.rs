@@ -2,6 +2,7 @@
 //! `fuzz` borrows the cluster, whose messages can be overheard.
 
 mod fuzz;
+mod mirrors;
 mod searches;
 mod spy;
 
@@ -96,7 +97,7 @@ impl Cluster {
                 cluster: 1,
                 root_token: fingerprint("root"),
                 root_verifier: shardcount_peer::scram::verifier("root"),
-                settings: Settings { catalog, grace_ms, ..Settings::default() },
+                settings: Settings { catalog, grace_ms, mirrors: 2, ..Settings::default() },
             };
             drop(port);
             let peer = Peer::start(config, Host::real(dir.path().join(id.0.to_string()))).await.unwrap();
@@ -174,7 +175,9 @@ impl Cluster {
     /// the callers of [`assert_no_record_by`] show, and would hide any other leak.
     fn forget_what_relays_got(&self) {
         for Watched { inbox, .. } in &self.peers {
-            inbox.lock().retain(|(name, _)| !["query.batch", "query.round"].contains(name));
+            inbox
+                .lock()
+                .retain(|(name, _)| !["query.numbered_batch", "query.hand_in", "query.round"].contains(name));
         }
         // Only the peer that these tests ask may be sent the pieces of a task that has no lead.
         self.peers[0].inbox.lock().retain(|(name, _)| *name != "query.piece");
@@ -298,17 +301,17 @@ async fn assert_no_record_by(message: &str, question: &str) {
 
 /// Expected to fail while bug 57 is open. The answer itself is the records.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[should_panic(expected = "a record was completed by query.batch")]
+#[should_panic(expected = "a record was completed by query.numbered_batch")]
 async fn an_answer_of_single_rows_completes_no_record_at_its_root() {
-    assert_no_record_by("query.batch", OF_SINGLE_ROWS[0]).await;
+    assert_no_record_by("query.numbered_batch", OF_SINGLE_ROWS[0]).await;
 }
 
 /// Expected to fail while bug 57 is open. The answer is one number, but the groups are merged on the way to it.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-#[should_panic(expected = "a record was completed by query.batch")]
+#[should_panic(expected = "a record was completed by query.numbered_batch")]
 async fn groups_of_single_rows_that_are_not_asked_for_complete_no_record_at_a_relay() {
     let question = "SELECT count(*) FROM (SELECT b FROM three GROUP BY b HAVING sum(a) > sum(c)) groups";
-    assert_no_record_by("query.batch", question).await;
+    assert_no_record_by("query.numbered_batch", question).await;
 }
 
 /// Expected to fail while bug 57 is open. No lead may see both the keys and the measure.
@@ -345,7 +348,7 @@ async fn screening_completes_no_record_at_a_lead_or_a_holder() {
         for question in SCREENED {
             cluster.screened(question, route).await;
         }
-        for step in ["query.grade", "query.screen"] {
+        for step in ["query.weigh", "query.bound"] {
             let was_sent = |watched: &Watched| watched.inbox.lock().iter().any(|(name, _)| *name == step);
             assert!(cluster.peers.iter().any(was_sent), "no {step}");
         }
@@ -375,7 +378,8 @@ async fn sums_of_bare_columns_reveal_only_rows_that_are_alone_in_their_group() {
     assert!(exposed.len() < cluster.secrets.appends.len() * 2, "only the short appends may be excused");
     for (table, hauls) in cluster.hauls().iter().enumerate() {
         for record @ (line, .., sources) in hauls.iter().flat_map(|haul| &haul.complete_records) {
-            let by_aggregate = |source: &&str| ["query.batch", "solved"].contains(source);
+            let by_aggregate =
+                |source: &&str| ["query.numbered_batch", "query.hand_in", "solved"].contains(source);
             assert!(exposed.contains(&(table, *line)) && sources.iter().any(by_aggregate), "{record:?}");
         }
     }

@@ -1,8 +1,7 @@
-//! Residues and Bloom filters tell of a slice's values, so they go only to the slots that may decode its family.
+//! Residues tell of a slice's values, so they go only to the slots that may decode its family.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use layout::{Digest, Slot};
@@ -15,7 +14,7 @@ use crate::Cluster;
 const ROWS: u64 = 200_000;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn residues_and_filters_go_only_to_slots_that_may_decode_the_family() {
+async fn residues_go_only_to_slots_that_may_decode_the_family() {
     let cluster = Cluster::start(14, 3_600_000).await;
     cluster
         .sql("CREATE TABLE t (a BIGINT, b BIGINT, c BIGINT, FAMILY (a), FAMILY (b), FAMILY (c))", None)
@@ -36,7 +35,7 @@ async fn residues_and_filters_go_only_to_slots_that_may_decode_the_family() {
     for (slot, member) in Slot::all().zip(&members) {
         let told = told.clone();
         cluster.peers[member.0 as usize].peer.net().on_frame(move |frame| {
-            if let ("rebuild.residues", true) | ("rebuild.summary", false) = (frame.name, frame.is_reply) {
+            if (frame.name, frame.is_reply) == ("rebuild.residues", true) {
                 told.lock().insert((frame.name, slot));
             }
         });
@@ -51,15 +50,6 @@ async fn residues_and_filters_go_only_to_slots_that_may_decode_the_family() {
     };
     search(0, Some(Route::Rebuilt)).await;
     assert!(was_told("rebuild.residues"));
-    let filters_are_sent = async {
-        for row in (1..).take_while(|_| !was_told("rebuild.summary")) {
-            search(row, None).await;
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-    };
-    tokio::time::timeout(Duration::from_secs(120), filters_are_sent)
-        .await
-        .expect("holders send their filters");
     for row in 0..20 {
         search(row * 1001, Some(Route::Rebuilt)).await;
     }

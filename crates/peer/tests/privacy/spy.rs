@@ -105,6 +105,11 @@ impl Spy {
         }
     }
 
+    /// The table, line, column and slice of each cell that it has seen as it is, and not in parity.
+    pub fn rows_seen(&self) -> impl Iterator<Item = Symbol> {
+        self.found.keys().copied().filter(|symbol| symbol.3 < DATA)
+    }
+
     pub fn haul(&self, secrets: &Secrets, table: usize) -> Haul {
         let mut haul = Haul::default();
         for (line, &(_, rows, columns)) in

@@ -10,7 +10,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use aggregate::{Ask, Job, Partial, Reply, Scanned, States};
+use aggregate::{Ask, Job, Partial, Reply, Scanned, Screening, States};
 use futures::FutureExt;
 use futures::future::{join_all, try_join_all};
 use host::Priority;
@@ -19,7 +19,10 @@ use net::{Health, PeerId, Request};
 use pack::{Packed, Selection};
 use parking_lot::Mutex;
 
-use super::screen::{Screen, Screened};
+use super::bound::Top;
+use super::either::Sides;
+use super::portion::Found;
+use super::screen::{Aim, Screen, Screened};
 use super::steps as step;
 use super::timed::Timed;
 use crate::error::{Failure, unable};
@@ -49,15 +52,23 @@ impl Task {
         relay: PeerId,
         job: &Arc<Job>,
         ask: &Arc<Ask>,
+        is_one_of_many: bool,
     ) -> Result<Done<Reply>, Failure> {
+        let found = self.portion.find_here(node, relay).await;
+        if found.as_ref().is_some_and(|it| step::count(&it.rows) == 0)
+            && !Scanned::default().may_be_dealt(ask)
+        {
+            return Ok(Done { value: Scanned::default().answer(job, ask)?, effort: Effort::default() });
+        }
         let work = async |ask: Arc<Ask>| {
             if self.portion.size == Size::Large {
                 memory::to_begin(node).await?;
             }
-            let (lead, steps) = Lead::new(node, self, job, relay).await?;
+            let (mut lead, steps) = Lead::new(node, self, job, relay).await?;
+            (lead.found, lead.is_one_of_many) = (found.clone(), is_one_of_many);
             let value = if !plan::is_blind_lead(&lead.table, &self.portion, &steps, node.net.me()) {
                 // A holder that lacks its fragments would have to be sent what a stand-in can use where it is.
-                if self.portion.is_awaited_from(node.net.me(), &lead.table, steps.anchor) {
+                if found.is_none() && self.portion.is_awaited_from(node.net.me(), &lead.table, steps.anchor) {
                     node.reader.local(&self.portion.share.scan, relay).await?;
                 }
                 lead.partial(&steps, &ask).await?
@@ -84,10 +95,14 @@ pub(super) struct Lead<'a> {
     pub node: &'a Node,
     pub task: &'a Task,
     pub job: &'a Arc<Job>,
-    table: Arc<Table>,
+    pub table: Arc<Table>,
+    /// See [`Portion::find_here`].
+    found: Option<Found>,
     pub effort: Mutex<Effort>,
     /// A peer that is to be given a step only if nobody else can do it.
     pub last_resort: Option<PeerId>,
+    /// The round has over [`plan::FEW_MEMBERS`], so its relay is slow to notice a peer that stalls, or does not watch it at all.
+    is_one_of_many: bool,
 }
 
 impl<'a> Lead<'a> {
@@ -101,7 +116,19 @@ impl<'a> Lead<'a> {
         portion.check(&table, job.expressions(), &job.ranges)?;
         let steps = Steps::of_parts(job, portion.needs(&table)).into_iter().nth(portion.part.into());
         let steps = steps.ok_or_else(|| unable("a task names a part that its job lacks"))?;
-        Ok((Lead { node, task, job, table, effort: Mutex::default(), last_resort: None }, steps))
+        Ok((
+            Lead {
+                node,
+                task,
+                job,
+                table,
+                found: None,
+                effort: Mutex::default(),
+                last_resort: None,
+                is_one_of_many: false,
+            },
+            steps,
+        ))
     }
 
     async fn partial(&self, steps: &Steps, ask: &Ask) -> Result<Scanned, Failure> {
@@ -149,18 +176,26 @@ impl<'a> Lead<'a> {
             Ok(Partial::of_some(numbered.keys, states))
         };
 
-        if let Some(screening) = self.may_screen(steps, ask, rows)
-            && let Some((aim, unit)) = Box::pin(self.aim(screening, steps, rows, numbers_here)).await?
-        {
-            let task = self.task.portion.name(job);
-            let request = |portion| Screen { task, number: number(portion), aim: aim.clone() };
-            let Screened { rows: read, numbered, unread } =
-                Box::pin(self.at_keys(numbers_here, steps.keys, request, Screen::run)).await?;
-            let folded = match numbered.keys.len() {
-                0 => return Ok(Scanned::new(Partial::default(), unread, unit, ask)),
-                groups => fold(read, numbered.numbers.clone(), groups).await?,
-            };
-            return Ok(Scanned::new(partial(numbered, folded)?, unread, unit, ask));
+        match self.may_screen(steps, ask, rows) {
+            Some(Screening::Only(pools)) => {
+                let task = self.task.portion.name(job);
+                let request =
+                    |portion| Screen { task, number: number(portion), aim: Aim::Only(pools.clone()) };
+                let Screened { rows: read, numbered, unread } =
+                    Box::pin(self.at_keys(numbers_here, steps.keys, request, Screen::run)).await?;
+                let folded = match numbered.keys.len() {
+                    0 => return Ok(Scanned::of_pools(Partial::default(), unread)),
+                    groups => fold(read, numbered.numbers.clone(), groups).await?,
+                };
+                return Ok(Scanned::of_pools(partial(numbered, folded)?, unread));
+            }
+            Some(Screening::Bounding { measure, nulls_first, depth }) => {
+                let top = Top { measure, nulls_first, depth, numbers_here, is_beside: far.is_empty() };
+                if let Some((partial, unread)) = Box::pin(self.bound(top, steps, rows)).await? {
+                    return Ok(Scanned::bounded(partial, unread, ask));
+                }
+            }
+            None => {}
         }
 
         let number = self.at_keys(numbers_here, steps.keys, number, Number::run);
@@ -177,12 +212,20 @@ impl<'a> Lead<'a> {
     /// The rows that pass the job's whole filter.
     pub async fn select(&self, steps: &Steps) -> Result<Rows, Failure> {
         let Portion { share, size, .. } = &self.task.portion;
-        let is_ragged =
-            share.cuts.iter().any(|cut| cut.ragged) && (*size != Size::Small || self.may_have_edges().await);
+        let is_ragged = self
+            .found
+            .as_ref()
+            .map_or_else(|| share.cuts.iter().any(|cut| cut.ragged), |found| found.has_edges);
         let safe = async {
             // Only a member has the directories, and a test over several families may go outside.
             let first = steps.safe.first().filter(|test| test.families.len() <= 1);
-            let mut rows = self.filter(None, first.unwrap_or(&Test::default())).await?;
+            let mut rows = match self.found.as_ref().filter(|_| first.is_none()) {
+                Some(Found { rows, .. }) => {
+                    self.effort.lock().rows += step::count(rows) as u64;
+                    rows.clone()
+                }
+                None => self.filter(None, first.unwrap_or(&Test::default())).await?,
+            };
             for test in &steps.safe[usize::from(first.is_some())..] {
                 rows = self.filter(Some(rows), test).await?;
             }
@@ -212,15 +255,6 @@ impl<'a> Lead<'a> {
         Ok(rows)
     }
 
-    /// Whether the time's holder may have anything to say. A stripe's bounds often cross an end of the window that none of
-    /// its zones does, or none with a row of this slice.
-    async fn may_have_edges(&self) -> bool {
-        let (portion, me) = (&self.task.portion, self.node.net.me());
-        let Ok(local) = self.node.reader.local(&portion.share.scan, me).await else { return true };
-        let asked = portion.clone();
-        portion.urgently(self.node, move || asked.may_have_edges(&local)).await
-    }
-
     /// Whether the times of some of `rows` may have to be looked at.
     async fn may_be_at_edges(&self, rows: &Rows) -> bool {
         let (portion, rows) = (self.task.portion.clone(), rows.clone());
@@ -231,9 +265,7 @@ impl<'a> Lead<'a> {
             return true;
         };
         let meet = move || {
-            let meets = |(edge, lines): (Selection, &Selection)| {
-                edge.words().iter().zip(lines.words()).any(|(edge, lines)| edge & lines != 0)
-            };
+            let meets = |(edge, lines): (Selection, &Selection)| edge.meets(lines);
             portion
                 .derive(&local, &[Reach::Edge])
                 .map_or(true, |edges| edges.into_iter().zip(rows.iter()).any(meets))
@@ -246,9 +278,14 @@ impl<'a> Lead<'a> {
         self.call(families, |portion| Trim { portion, invert }).await
     }
 
-    async fn filter(&self, rows: Option<Rows>, test: &Test) -> Result<Rows, Failure> {
+    pub async fn filter(&self, rows: Option<Rows>, test: &Test) -> Result<Rows, Failure> {
         if let Some(rows) = rows.as_ref().filter(|rows| step::count(rows) == 0) {
             return Ok(rows.clone());
+        }
+        if let Some(rows) = &rows
+            && let Some(sides) = Sides::of(test, self.task.portion.needs(&self.table))
+        {
+            return self.filter_sides(rows.clone(), &sides).await;
         }
         let request = |portion| Filter { portion, rows: rows.clone(), test: test.clone() };
         Ok(Arc::new(self.call(test.families, request).await?))
@@ -280,6 +317,9 @@ impl<'a> Lead<'a> {
     async fn prepare(&self, steps: &Steps, ask: &Ask, rows: &Rows) {
         let portion = &self.task.portion;
         if portion.size != Size::Large || portion.avoid.is_empty() || self.job.keys.is_empty() {
+            return;
+        }
+        if portion.is_at_a_mirror(self.node, &self.table, self.job) {
             return;
         }
         let far =
@@ -331,7 +371,7 @@ impl<'a> Lead<'a> {
         })
     }
 
-    async fn fold(
+    pub async fn fold(
         &self,
         tally: &Tally,
         rows: &Rows,
@@ -433,6 +473,9 @@ impl<'a> Lead<'a> {
             return std::future::pending().await;
         }
         let is_urgent = *size == Size::Small && !origin.options.background;
+        if is_urgent && self.is_one_of_many {
+            return net.stalled(peer).await;
+        }
         let least = if is_urgent { SILENCE_IN_A_SMALL_STEP } else { GIVE_UP_AFTER };
         // A silence that earlier steps have borne is not borne again.
         let mut borne = if net.unanswered(peer) >= GIVE_UP_AFTER { SILENCE_IN_A_SMALL_STEP } else { least };

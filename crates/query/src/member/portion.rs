@@ -7,7 +7,7 @@ use std::time::Duration;
 use aggregate::{Between, Job};
 use expr::Expr;
 use host::Priority;
-use layout::{ColumnId, Digest, FamilySet, Slice, Slot, SlotSet, StripeId, Table, Zone};
+use layout::{ColumnId, Digest, FamilySet, Slice, Slot, SlotSet, StripeId, Table};
 use net::PeerId;
 use pack::Selection;
 use rebuild::{Fetching, Local, ReadError};
@@ -15,7 +15,7 @@ use tokio::time::timeout;
 
 use super::pace::Pace;
 use super::source::Source;
-use super::steps::count;
+use super::steps::{LEFT, count};
 use super::timed::Timed;
 use crate::error::{Failure, unable};
 use crate::plan::{Needs, Reach, SMALL_STEP, STRIPE_ROWS, fits};
@@ -30,6 +30,14 @@ const FEW_ROWS: usize = 16_384;
 pub(super) const FEW_STRIPES: usize = 64;
 /// About how long a relay takes to write to a whole cell.
 const NEWS_ON_THE_WAY: Duration = Duration::from_millis(10);
+
+/// The rows that the coded route leaves of a portion.
+#[derive(Clone)]
+pub(super) struct Found {
+    pub rows: Rows,
+    /// Whether the times of some must be looked at.
+    pub has_edges: bool,
+}
 
 impl Portion {
     /// A lead's step may overtake the changes that the relay has sent to this peer. They come sooner than a pull's would.
@@ -102,26 +110,27 @@ impl Portion {
             }
             let directory = fragment.directory().map_err(unable)?;
             let visible = local.visible_zones(fragment, &directory)?;
-            let mut lines =
-                self.share.lines(stripe, &directory, fragment.zones(), visible, self.slice, wanted);
-            lines.shed();
-            Ok(lines)
+            Ok(self.share.lines(stripe, &directory, fragment.zones(), visible, self.slice, wanted))
         };
         local.fragments.iter().enumerate().map(lines).collect()
     }
 
-    /// Whether [`Portion::derive`] would find a line at an edge, or fail.
-    pub(super) fn may_have_edges(&self, local: &Local) -> bool {
-        let has_edge = |(stripe, fragment): (usize, &store::Fragment)| {
-            let zones = || {
-                let directory = fragment.directory().ok()?;
-                let visible = local.visible_zones(fragment, &directory).ok()?;
-                Some(self.share.zones(stripe, &directory, visible, &[Reach::Edge]))
-            };
-            let has_row = |zones: Vec<Zone>| zones.iter().any(|zone| !zone.lines_of(self.slice).is_empty());
-            self.share.cuts[stripe].ragged && zones().is_none_or(has_row)
+    /// What this member's own directories show of a small portion at an end of the window, if it has the fragments.
+    ///
+    /// Late rows put an end into every stripe of the day after it. But a zone of one late row has it in the first slice, so
+    /// most tasks of a dashboard have no row, and need nothing more than this.
+    pub(super) async fn find_here(&self, node: &Node, relay: PeerId) -> Option<Found> {
+        if self.size != Size::Small || !self.share.cuts.iter().any(|cut| cut.ragged) {
+            return None;
+        }
+        let (portion, local) = (self.clone(), node.reader.local(&self.share.scan, relay).await.ok()?);
+        self.check(&local.table, [], &[]).ok()?;
+        let find = move || {
+            let rows = portion.derive(&local, LEFT)?;
+            let has_edges = count(&rows) > 0 && count(&portion.derive(&local, &[Reach::Edge])?) > 0;
+            Ok::<_, Failure>(Found { rows: Arc::new(rows), has_edges })
         };
-        local.fragments.iter().enumerate().any(has_edge)
+        self.urgently(node, find).await.ok()
     }
 
     /// Every other stand-in would wait as long for the absent members, only to find the same.
@@ -163,7 +172,9 @@ impl Portion {
     }
 
     fn pace(&self, node: &Node) -> (Pace, impl Send + use<>) {
-        Pace::new(self.share.cuts.len(), (!self.origin.options.background).then(|| node.rows_scanned.clone()))
+        let (pace, waiting) = Pace::new(node, self.share.cuts.len(), &self.origin);
+        let is_a_scan = self.size != Size::Small && !self.origin.options.background;
+        (pace, (waiting, is_a_scan.then(|| node.scanning.begin(self.origin.claim))))
     }
 
     /// Like [`Portion::with_columns`], for the rows that [`Portion::derive`] finds. The effort counts them.
@@ -176,7 +187,7 @@ impl Portion {
         work: impl Fn(&Source, Rows) -> Result<T, Failure> + Send + Sync + 'static,
     ) -> Result<Done<T>, Failure> {
         let (portion, table, (pace, _waiting)) = (self.clone(), local.table.clone(), self.pace(node));
-        let held = local.slice(self.slice, &columns);
+        let held = local.slice(self.slice, &columns, self.uses_mirrors());
         let source = held.map(|data| Source { table: table.clone(), columns: columns.clone(), data, pace });
         let work = Arc::new(work);
         let at_once = work.clone();
@@ -186,14 +197,20 @@ impl Portion {
             // A holder goes straight on with a small step, which takes less time than changing threads twice.
             let is_small =
                 portion.priority(found) == Priority::Urgent && (found < FEW_ROWS || !host::is_in_haste());
-            Ok::<_, Failure>(match source.as_ref().filter(|_| is_small) {
-                Some(source) => (found, ControlFlow::Break(at_once(source, rows)?)),
-                None => (found, ControlFlow::Continue(rows)),
-            })
+            let Some(source) = source.as_ref().filter(|_| is_small) else {
+                return Ok((found, ControlFlow::Continue(rows)));
+            };
+            let (spare, rebuilt) = (source.data.reads_mirrors().then(|| rows.clone()), source.data.rebuilt());
+            match (at_once(source, rows), spare) {
+                (Err(Failure::Missing(_)), Some(rows)) => Ok((found, ControlFlow::Continue(rows))),
+                (value, _) => value.map(|value| (found, ControlFlow::Break((value, rebuilt)))),
+            }
         };
         let (found, next) = self.urgently(node, begin).await?;
         let mut done = match next {
-            ControlFlow::Break(value) => Done { value, effort: Effort::default() },
+            ControlFlow::Break((value, rebuilt)) => {
+                Done { value, effort: Effort { rebuilt, ..Effort::default() } }
+            }
             ControlFlow::Continue(rows) => {
                 self.with_columns(node, table, columns, rows, move |source, rows| work(source, rows)).await?
             }
@@ -211,15 +228,73 @@ impl Portion {
         rows: Rows,
         work: impl Fn(&Source, Rows) -> Result<T, Failure> + Send + Sync + 'static,
     ) -> Result<Done<T>, Failure> {
+        let work = Arc::new(work);
+        let attempt = |uses_mirrors, rows| {
+            let work = work.clone();
+            self.attempt(node, table.clone(), columns.clone(), rows, uses_mirrors, move |source, rows| {
+                work(source, rows)
+            })
+        };
+        let is_mirrored =
+            |name| columns.iter().any(|&column| node.reader.has_mirror(name, self.slice, column));
+        let may_mirror = self.uses_mirrors() && !self.is_held_here(node, &table, &columns);
+        // Work changes the rows in place unless they are shared.
+        let spare = (may_mirror && self.share.scan.stripes.iter().any(is_mirrored)).then(|| rows.clone());
+        match (attempt(spare.is_some(), rows).await, spare) {
+            // A rotten mirror is only a miss.
+            (Err(Failure::Missing(_)), Some(rows)) => attempt(false, rows).await,
+            (done, _) => done,
+        }
+    }
+
+    /// Not if the query has asked for the rebuilt route.
+    pub(super) fn uses_mirrors(&self) -> bool {
+        self.origin.options.allows(Route::TwoPhase)
+    }
+
+    /// Whether this peer mirrors all these columns of one of the stripes.
+    pub(super) fn is_mirrored(&self, node: &Node, stripe: usize, columns: &[ColumnId]) -> bool {
+        columns.iter().all(|&column| {
+            self.share
+                .scan
+                .stripes
+                .get(stripe)
+                .is_some_and(|name| node.reader.has_mirror(name, self.slice, column))
+        })
+    }
+
+    /// Whether this peer mirrors some column that the job reads, in every stripe. Its partners are taken to have as much.
+    pub(super) fn is_at_a_mirror(&self, node: &Node, table: &Table, job: &Job) -> bool {
+        let has_all = |&column: &ColumnId| {
+            self.share.scan.stripes.iter().all(|name| node.reader.has_mirror(name, self.slice, column))
+        };
+        self.uses_mirrors() && self.columns(table, job).iter().any(has_all)
+    }
+
+    fn is_held_here(&self, node: &Node, table: &Table, columns: &[ColumnId]) -> bool {
+        let holder = |&id| table.schema.diagonal().holder(table.schema.column(id).family, self.slice);
+        columns.iter().all(|id| self.share.scan.member(holder(id)) == node.net.me())
+    }
+
+    async fn attempt<T: Send + 'static>(
+        &self,
+        node: &Node,
+        table: Arc<Table>,
+        columns: Vec<ColumnId>,
+        rows: Rows,
+        uses_mirrors: bool,
+        work: impl Fn(&Source, Rows) -> Result<T, Failure> + Send + Sync + 'static,
+    ) -> Result<Done<T>, Failure> {
         let families = self.needs(&table).families_of(columns.iter().copied());
         let fetch_divisor = self.origin.options.fetch_divisor.map_or(1, |divisor| divisor.get().into());
         if !families.is_empty() && !self.is_awaited_from(node.net.me(), &table, families) {
-            crate::memory::to_fetch(&rows, fetch_divisor)?;
+            let is_here = |stripe| uses_mirrors && self.is_mirrored(node, stripe, &columns);
+            crate::memory::to_fetch(&rows, is_here, fetch_divisor)?;
         }
         let avoid = self.avoid_for(&table, families);
         let found = count(&rows);
         let claim = matches!(self.priority(found), Priority::Scan(_)).then_some(self.origin.claim);
-        let how = Fetching { avoid, claim, most_bytes: MOST_FETCHED_BYTES / fetch_divisor };
+        let how = Fetching { avoid, claim, most_bytes: MOST_FETCHED_BYTES / fetch_divisor, uses_mirrors };
         let fetching = Timed::begin(self, "fetch", node.net.me());
         let data = node.reader.slice(&self.share.scan, self.slice, &columns, &rows, how).await;
         drop(fetching);

@@ -1,12 +1,13 @@
-//! The steps of a top-k that bounds first, so that few rows' group numbers travel: see [`aggregate::Screening`].
+//! Whether a top-k's task screens its rows, and the pass that reads only some groups' rows: see [`aggregate::Screening`].
 //!
-//! Grades may go to any member, as bitmaps do. Their unit goes only to the lead, and so do the hashes of keys, which
-//! leave with a numbering and under its check.
+//! The pass that bounds them all is in [`super::bound`]. Version 3 did that by other messages. They are still answered, in
+//! the way that has always meant that all rows are to be read.
 
 use std::sync::Arc;
 
-use aggregate::{Ask, Depth, Grader, Grades, Kind, Passes, Pools, Screening, Unread};
-use expr::Expr;
+use aggregate::{Ask, Depth, Grades, MOST_SCREENED_ROWS, Passes, Pooler, Pools, Screening, Unread};
+use expr::{Expr, ValueType};
+use format::V4;
 use host::Priority;
 use layout::Digest;
 use net::{PeerId, Request};
@@ -16,15 +17,15 @@ use serde::{Deserialize, Serialize};
 use super::lead::Lead;
 use super::source::{Source, read_by};
 use super::steps::count;
-use crate::error::{Failure, unable};
+use crate::error::Failure;
 use crate::plan::Steps;
-use crate::protocol::{Done, Number, Numbered, Portion, Rows};
+use crate::protocol::{Done, Effort, Number, Numbered, Portion, Rows};
 use crate::{Node, memory};
 
 /// Fewer rows are numbered in less time than another step takes.
 const FEWEST_ROWS: usize = 1 << 15;
-/// Its weight and its pool, and its grade while that is unpacked.
-const BYTES_FOR_A_ROW: usize = 5;
+/// Its pool, and its share of the strays.
+pub(super) const BYTES_FOR_A_ROW: usize = 5;
 /// Samples are of about so many rows, which are read in runs of so many words of a bitmap.
 const SAMPLE: usize = 8192;
 const SAMPLED_WORDS: usize = 16;
@@ -33,9 +34,9 @@ const SAMPLED_WORDS: usize = 16;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Peek {
     pub portion: Portion,
-    rows: Rows,
+    pub rows: Rows,
     pub keys: Vec<Expr>,
-    depth: Depth,
+    pub depth: Depth,
 }
 
 impl Request for Peek {
@@ -43,7 +44,7 @@ impl Request for Peek {
     const NAME: &'static str = "query.peek";
 }
 
-/// Bounds the values that `rows` add to a sum.
+/// What a lead of version 3 sends in place of [`Weigh`](super::Weigh).
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Grade {
     pub portion: Portion,
@@ -53,7 +54,6 @@ pub(crate) struct Grade {
 }
 
 impl Request for Grade {
-    /// With their unit, unless all rows must be read.
     type Reply = Result<Done<Option<(Grades, f64)>>, Failure>;
     const NAME: &'static str = "query.grade";
 }
@@ -69,7 +69,7 @@ pub(crate) struct Screen {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Aim {
-    /// A count needs no grades.
+    /// Only a lead of version 3 asks for this.
     Bounding(Option<Grades>, Depth),
     Only(Pools),
 }
@@ -93,48 +93,26 @@ impl Lead<'_> {
         let (screening, rows) = (ask.screening()?, count(rows));
         let is_far =
             steps.keys.len() > 1 || steps.tallies.iter().any(|it| !steps.keys.contains_all(it.families));
-        let pays = is_far && !steps.keys.is_empty() && rows >= FEWEST_ROWS;
+        let is_label = |id| !self.table.labels.of(id).is_empty();
+        // Other keys are numbered by an array, which is as quick as a pool.
+        let is_wide = |key: &Expr| match key.ty {
+            ValueType::Varchar => !key.columns().into_iter().all(is_label),
+            ty => ty == ValueType::BigInt || ty == ValueType::Double,
+        };
+        let pays =
+            (is_far || self.job.keys.iter().any(is_wide)) && !steps.keys.is_empty() && rows >= FEWEST_ROWS;
         let is_wanted = self.task.portion.origin.options.screen.unwrap_or(pays);
-        (is_wanted && rows <= aggregate::Screen::MOST_ROWS).then_some(screening)
-    }
-
-    /// How to screen `rows`, if their values let it pay, and what a unit of weight will be worth.
-    pub(super) async fn aim(
-        &self,
-        screening: Screening,
-        steps: &Steps,
-        rows: &Rows,
-        numbers_here: bool,
-    ) -> Result<Option<(Aim, f64)>, Failure> {
-        let (place, nulls_first, depth) = match screening {
-            Screening::Only(pools) => return Ok(Some((Aim::Only(pools), 0.0))),
-            Screening::Bounding { measure, nulls_first, depth } => (measure, nulls_first, depth),
-        };
-        // Another part of the job may have that measure.
-        let Some(tally) = steps.tallies.iter().find(|tally| tally.places.contains(&place)) else {
-            return Ok(None);
-        };
-        if self.task.portion.origin.options.screen.is_none() {
-            let (rows, keys): (Rows, _) = (Arc::new(sample(rows)), &self.job.keys);
-            let request = |portion| Peek { portion, rows: rows.clone(), keys: keys.clone(), depth };
-            if !self.at_keys(numbers_here, steps.keys, request, Peek::run).await? {
-                return Ok(None);
-            }
-        }
-        let measure = &self.job.measures[place];
-        let Some(argument) = measure.argument.as_ref().filter(|_| measure.kind != Kind::Count) else {
-            return Ok(Some((Aim::Bounding(None, depth), 1.0)));
-        };
-        let request =
-            |portion| Grade { portion, rows: rows.clone(), argument: argument.clone(), nulls_first };
-        let graded = self.call(tally.families, request).await?;
-        Ok(graded.map(|(grades, unit)| (Aim::Bounding(Some(grades), depth), unit)))
+        let is_known = matches!(screening, Screening::Only(_)) || self.node.net.gate().active >= V4;
+        (is_wanted && is_known && rows <= MOST_SCREENED_ROWS).then_some(screening)
     }
 }
 
 impl Peek {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
         let Peek { portion, rows, keys, depth } = self;
+        if node.net.gate().active < V4 {
+            return Ok(Done { value: false, effort: Effort::default() });
+        }
         let table = node.table(&portion.share.scan, asker).await?;
         portion.check(&table, &keys, &[])?;
         let columns = portion.needs(&table).columns(&keys);
@@ -150,72 +128,50 @@ impl Peek {
 }
 
 impl Grade {
-    pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
-        let Grade { portion, rows, argument, nulls_first } = self;
-        let table = node.table(&portion.share.scan, asker).await?;
-        portion.check(&table, [&argument], &[])?;
-        if count(&rows) > aggregate::Screen::MOST_ROWS {
-            return Err(unable("there are too many rows to grade"));
-        }
-        let columns = portion.needs(&table).columns([&argument]);
-        let grade = move |source: &Source, rows: Rows| {
-            let (mut grader, wanted) =
-                (Grader::new(&argument, nulls_first, &source.table)?, read_by([&argument]));
-            for (stripe, lines) in selected(&sample(&rows)) {
-                source.batches(stripe, lines, &wanted, 0, |batch| Ok(grader.sample(batch)?))?;
-            }
-            if !grader.choose_unit() {
-                return Ok(None);
-            }
-            for (stripe, lines) in selected(&rows) {
-                source.batches(stripe, lines, &wanted, 0, |batch| Ok(grader.grade(batch)?))?;
-            }
-            Ok(grader.finish())
-        };
-        portion.with_columns(node, table, columns, rows, grade).await
+    pub async fn run(self, _: &Node, _: PeerId) -> <Self as Request>::Reply {
+        Ok(Done { value: None, effort: Effort::default() })
     }
 }
 
 impl Screen {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
         let Screen { task, number, aim } = self;
-        if let (Aim::Only(pools), Some(pooled)) = (&aim, node.partials.pools(task)) {
-            let ((mut passes, unread), rows) = (pooled.only(pools.clone()), number.rows.clone());
-            let priority = Priority::Scan(number.portion.origin.claim);
-            let rows = node.host.compute(priority, move || let_through(rows, &mut passes)).await?;
+        let Aim::Only(pools) = aim else {
+            let (rows, Done { value: numbered, effort }) =
+                (number.rows.clone(), number.run(node, asker).await?);
+            return Ok(Done { value: Screened { rows, numbered, unread: None }, effort });
+        };
+        let unread = Some(Unread::all_but(pools.clone()));
+        if let Some(pooled) = node.partials.pools(task) {
+            let (rows, priority) = (number.rows.clone(), Priority::Scan(number.portion.origin.claim));
+            let rows = node.host.compute(priority, move || let_through(rows, pooled.only(&pools))).await?;
             let Done { value: numbered, effort } =
                 Number { rows: rows.clone(), ..number }.run(node, asker).await?;
-            return Ok(Done { value: Screened { rows, numbered, unread: Some(unread) }, effort });
+            return Ok(Done { value: Screened { rows, numbered, unread }, effort });
         }
         memory::to_grow(node.host.memory(), count(&number.rows) * BYTES_FOR_A_ROW, number.rows.len())?;
-        let (keys, options) = (number.keys.clone(), number.portion.origin.options);
-        // A lone column of integers is read again about as quickly.
-        let are_dear = !matches!(&keys[..], [key] if key.as_column().is_some() && key.ty.fits_word());
+        let keys = number.keys.clone();
         let narrow = move |source: &Source, rows: Rows| {
-            let (table, all, wanted) = (&source.table, count(&rows), read_by(&keys));
-            let mut screen = match &aim {
-                Aim::Bounding(grades, depth) => {
-                    aggregate::Screen::bounding(&keys, table, all, grades.as_ref(), *depth)?
-                }
-                Aim::Only(pools) => aggregate::Screen::only(&keys, table, all, pools.clone())?,
-            };
+            let (mut pooler, wanted) = (Pooler::new(&keys, &source.table, count(&rows))?, read_by(&keys));
             for (stripe, lines) in selected(&rows) {
-                source.batches(stripe, lines, &wanted, keys.len(), |batch| Ok(screen.add(batch)?))?;
+                source.batches(stripe, lines, &wanted, keys.len(), |batch| Ok(pooler.add(batch)?))?;
             }
-            let Some((mut passes, unread)) = screen.finish(options.screen == Some(true)) else {
-                return Ok((rows.clone(), (rows, None, None)));
-            };
-            let read = let_through(rows, &mut passes)?;
-            Ok((read.clone(), (read, Some(unread), are_dear.then_some(passes.pooled))))
+            let pooled = pooler.finish();
+            let read = let_through(rows, pooled.clone().only(&pools))?;
+            Ok((read.clone(), (read, are_dear(&keys).then_some(pooled))))
         };
-        let Done { value: (numbered, (rows, unread, pooled)), effort } =
-            number.after(node, asker, narrow).await?;
+        let Done { value: (numbered, (rows, pooled)), effort } = number.after(node, asker, narrow).await?;
         pooled.into_iter().for_each(|pooled| node.partials.keep_pools(task, pooled));
         Ok(Done { value: Screened { rows, numbered, unread }, effort })
     }
 }
 
-fn let_through(rows: Rows, passes: &mut Passes) -> Result<Rows, Failure> {
+/// Whether the rows' pools are worth keeping. A lone column of integers is read again about as quickly.
+pub(super) fn are_dear(keys: &[Expr]) -> bool {
+    !matches!(keys, [key] if key.as_column().is_some() && key.ty.fits_word())
+}
+
+fn let_through(rows: Rows, mut passes: Passes) -> Result<Rows, Failure> {
     let mut read = Arc::unwrap_or_clone(rows);
     for lines in &mut read {
         lines.narrow(&passes.next(lines.count())?);
@@ -224,12 +180,12 @@ fn let_through(rows: Rows, passes: &mut Passes) -> Result<Rows, Failure> {
     Ok(Arc::new(read))
 }
 
-fn selected(rows: &[Selection]) -> impl Iterator<Item = (usize, &Selection)> {
+pub(super) fn selected(rows: &[Selection]) -> impl Iterator<Item = (usize, &Selection)> {
     rows.iter().enumerate().filter(|(_, lines)| !lines.is_empty())
 }
 
 /// About [`SAMPLE`] of `rows`, from all over them.
-fn sample(rows: &[Selection]) -> Vec<Selection> {
+pub(super) fn sample(rows: &[Selection]) -> Vec<Selection> {
     let (stride, mut runs) = ((count(rows) / SAMPLE).max(1), 0);
     let thin = |lines: &Selection| {
         let mut words = lines.words().to_vec();

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use aggregate::{Predicate, Sieve};
 use layout::{ColumnId, Table};
 use net::PeerId;
+use rebuild::Fetching;
 
 use crate::Node;
 use crate::error::Failure;
@@ -12,12 +13,20 @@ use crate::plan::Test;
 use crate::protocol::{Effort, Filter, Portion};
 
 impl Portion {
+    /// Those that a test reads, in order.
+    pub(super) fn columns_of(&self, table: &Table, test: &Test) -> Vec<ColumnId> {
+        let mut columns = self.needs(table).columns(&test.filters);
+        columns.extend(test.ranges.iter().map(|range| range.column));
+        columns.sort_unstable();
+        columns.dedup();
+        columns
+    }
+
     /// A test's conjuncts, and first those whose columns this stand-in has kept. Only one that cannot fail has several.
     pub(super) fn cheapest_first(&self, node: &Node, table: &Table, test: Test) -> Vec<Test> {
         let mut conjuncts = Vec::from_iter(test.conjuncts());
         conjuncts.sort_by_cached_key(|test| {
-            let mut columns = self.needs(table).columns(&test.filters);
-            columns.extend(test.ranges.iter().map(|range| range.column));
+            let columns = self.columns_of(table, test);
             columns.iter().any(|&column| !node.reader.has_kept(&self.share.scan, self.slice, column))
         });
         conjuncts
@@ -45,7 +54,9 @@ impl Filter {
             }
         };
         let (scan, avoid) = (&portion.share.scan, portion.avoid_for(table, test.families));
-        effort.rebuilt |= node.reader.sift(scan, portion.slice, column, &sought, &mut rows, avoid).await?;
+        let how =
+            Fetching { avoid, claim: None, most_bytes: usize::MAX, uses_mirrors: portion.uses_mirrors() };
+        effort.rebuilt |= node.reader.sift(scan, portion.slice, column, &sought, &mut rows, how).await?;
         Ok(Filter { portion, rows: Some(Arc::new(rows)), test })
     }
 }

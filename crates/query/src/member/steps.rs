@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use aggregate::{Accumulator, Batch, Grouper, Grouping, Measure, Present};
 use expr::Expr;
-use layout::Table;
+use layout::{ColumnId, Table};
 use net::{PeerId, Request};
 use pack::{Packed, Selection};
 
@@ -15,11 +15,11 @@ use super::source::{Source, read_by};
 use crate::error::{Failure, unable};
 use crate::memory::Growth;
 use crate::plan::Reach;
-use crate::protocol::{Done, Effort, Filter, Fold, Number, Numbered, Prepare, Rows, Trim};
+use crate::protocol::{Done, Effort, Filter, Fold, Number, Numbered, Portion, Prepare, Rows, Trim};
 use crate::{Node, memory};
 
 /// What the coded route leaves to the tasks.
-const LEFT: &[Reach] = &[Reach::Inside, Reach::Edge];
+pub(super) const LEFT: &[Reach] = &[Reach::Inside, Reach::Edge];
 
 pub(crate) fn count(rows: &[Selection]) -> usize {
     rows.iter().map(Selection::count).sum()
@@ -81,7 +81,14 @@ impl Filter {
         }
         let holder = |family| table.schema.diagonal().holder(family, self.portion.slice);
         let me = self.portion.share.scan.slot_of(node.net.me());
-        if self.test.families.len() != 1 || self.test.families.iter().all(|family| Some(holder(family)) == me)
+        let is_mirrored = || {
+            let (portion, columns) = (&self.portion, self.portion.columns_of(&table, &self.test));
+            portion.uses_mirrors()
+                && (0..portion.share.scan.stripes.len()).all(|it| portion.is_mirrored(node, it, &columns))
+        };
+        if self.test.families.len() != 1
+            || self.test.families.iter().all(|family| Some(holder(family)) == me)
+            || is_mirrored()
         {
             return self.apply(node, asker).await;
         }
@@ -105,10 +112,7 @@ impl Filter {
             return Ok(Done { effort: Effort { rows: count(&value) as u64, ..Effort::default() }, value });
         }
         let table = node.table(&portion.share.scan, asker).await?;
-        let mut columns = portion.needs(&table).columns(&test.filters);
-        columns.extend(test.ranges.iter().map(|range| range.column));
-        columns.sort_unstable();
-        columns.dedup();
+        let columns = portion.columns_of(&table, &test);
         let filter = move |source: &Source, rows: Rows| {
             let filters =
                 test.filters.iter().map(|filter| source.compile(filter)).collect::<Result<Vec<_>, _>>()?;
@@ -136,6 +140,26 @@ impl Filter {
     }
 }
 
+impl Portion {
+    /// The table, and the columns of a step whose keys and states go to `asker`. It must not be blind to them.
+    pub(super) async fn to_show(
+        &self,
+        node: &Node,
+        asker: PeerId,
+        keys: &[Expr],
+        measures: &[Measure],
+    ) -> Result<(Arc<Table>, Vec<ColumnId>), Failure> {
+        let table = node.table(&self.share.scan, asker).await?;
+        self.check(&table, keys.iter().chain(arguments(measures)), &[])?;
+        let columns = self.needs(&table).columns(keys.iter().chain(arguments(measures)));
+        let may_see = rebuild::sees(&table, &self.share.scan, asker, self.slice);
+        if asker != node.net.me() && !may_see.contains_all(self.needs(&table).families_of(columns.clone())) {
+            return Err(unable("a lead asked for keys that it is blind to"));
+        }
+        Ok((table, columns))
+    }
+}
+
 impl Number {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
         let Done { value: (value, ()), effort } = self.after(node, asker, |_, rows| Ok((rows, ()))).await?;
@@ -150,14 +174,7 @@ impl Number {
         narrow: impl Fn(&Source, Rows) -> Result<(Rows, T), Failure> + Send + Sync + 'static,
     ) -> Result<Done<(Numbered, T)>, Failure> {
         let Number { portion, rows, keys, may_repeat, measures, for_fold } = self;
-        let table = node.table(&portion.share.scan, asker).await?;
-        portion.check(&table, keys.iter().chain(arguments(&measures)), &[])?;
-        let columns = portion.needs(&table).columns(keys.iter().chain(arguments(&measures)));
-        let may_see = rebuild::sees(&table, &portion.share.scan, asker, portion.slice);
-        if asker != node.net.me() && !may_see.contains_all(portion.needs(&table).families_of(columns.clone()))
-        {
-            return Err(unable("a lead asked for keys that it is blind to"));
-        }
+        let (table, columns) = portion.to_show(node, asker, &keys, &measures).await?;
         let memory = node.host.memory().clone();
         let number = move |source: &Source, rows: Rows| {
             let ((rows, narrowed), keyed) = (narrow(source, rows)?, !keys.is_empty());
@@ -247,7 +264,7 @@ impl Fold {
     }
 }
 
-fn update(
+pub(super) fn update(
     accumulators: &mut [Accumulator],
     batch: &Batch,
     numbers: Option<&[u32]>,
@@ -266,7 +283,7 @@ fn update(
     })
 }
 
-fn bytes_of(accumulators: &[Accumulator]) -> usize {
+pub(super) fn bytes_of(accumulators: &[Accumulator]) -> usize {
     accumulators.iter().map(Accumulator::bytes).sum()
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use layout::{DATA, Directory, HOUR, Slice};
 use net::{PeerId, Request};
 use pack::{Packed, Selection};
 use rebuild::Local;
@@ -14,8 +15,10 @@ use crate::plan::{Grain, Reach, hour_of};
 use crate::protocol::{HourSums, Stamped, Sum};
 use crate::quorum::digest_of;
 
-/// Late rows cut small appends into runs of a few lines. Below this many, unpacking all beats seeking each.
-const LONG_RUN: usize = 128;
+/// Small appends have zones of a few lines. Below this many, unpacking all beats seeking each.
+const LONG_ZONE: usize = 128;
+/// The fields of so many zones stay in the nearest cache.
+const ZONES_AT_ONCE: usize = 512;
 
 impl Sum {
     pub async fn run(self, node: &Node, relay: PeerId) -> <Self as Request>::Reply {
@@ -38,55 +41,128 @@ impl Sum {
     }
 
     fn sum(&self, local: &Local, grain: Grain) -> Result<Vec<HourSums>, Failure> {
-        let mut hours = BTreeMap::new();
-        let mut runs: Vec<Run> = Vec::new();
+        let mut hours =
+            Hours { lanes: self.lanes.len(), sums: Vec::new(), places: BTreeMap::new(), recent: [0; _] };
+        let mut symbols = Vec::new();
         for (stripe, fragment) in
             local.fragments.iter().enumerate().filter(|&(stripe, _)| self.share.cuts[stripe].hole.is_none())
         {
             let lacking = |_| Failure::Missing(vec![self.share.scan.stripes[stripe].id]);
             let directory = fragment.directory().map_err(lacking)?;
             let visible = local.visible_zones(fragment, &directory)?;
-            runs.clear();
-            for zone in self.share.zones(stripe, &directory, visible, &[Reach::Coded]) {
-                let hour = zone.time.filter(|_| grain == Grain::Hour).map(|(lo, _)| hour_of(lo));
-                match runs.last_mut() {
-                    Some((last, lines, rows)) if *last == hour && lines.end == zone.lines.start => {
-                        lines.end = zone.lines.end;
-                        *rows += u64::from(zone.rows);
-                    }
-                    _ => runs.push((hour, zone.lines, zone.rows.into())),
-                }
-            }
-            if runs.is_empty() {
+            let chosen = self.share.chosen(stripe, &directory, visible, &[Reach::Coded]);
+            if chosen.is_empty() {
                 continue;
             }
-            let mut summed = Selection::none(fragment.lines());
-            runs.iter().for_each(|(_, lines, _)| summed.set_range(lines.clone()));
-            let lanes = fragment.excerpts(&self.lanes, &summed).map_err(lacking)?;
-            let lanes: Vec<Vec<i128>> = lanes.iter().map(|lane| sum_runs(lane, &runs, &summed)).collect();
-            for (run, &(hour, _, rows)) in runs.iter().enumerate() {
-                let blank = || HourSums { hour, rows: 0, lanes: vec![0; lanes.len()] };
-                let sums = hours.entry(hour).or_insert_with(blank);
-                sums.rows += rows;
-                sums.lanes.iter_mut().zip(&lanes).for_each(|(sum, lane)| *sum += lane.get(run).unwrap_or(&0));
+            // Every line has a row in the first slice.
+            let lines = directory.lines_of(&chosen, Slice(0)).resized(fragment.lines());
+            let runs = Runs::new(&directory, &chosen.places(), lines, grain, &mut hours);
+            let lanes = fragment.excerpts(&self.lanes, &runs.lines).map_err(lacking)?;
+            for (number, lane) in lanes.iter().enumerate().filter(|(_, lane)| !lane.is_zero()) {
+                runs.sum(lane, &mut symbols, |place, sum| hours.sums[place].lanes[number] += sum);
             }
         }
-        Ok(hours.into_values().collect())
+        hours.sums.sort_unstable_by_key(|sums| sums.hour);
+        Ok(hours.sums)
     }
 }
 
-/// Lines of one hour, and their rows.
-type Run = (Option<i64>, Range<usize>, u64);
+/// Lines of one hour, after the place of its sums.
+type Run = (usize, Range<usize>);
 
-/// Each run's sum, or nothing for a lane of zeros. `lines` are the lines of all the runs.
-fn sum_runs(lane: &Packed, runs: &[Run], lines: &Selection) -> Vec<i128> {
-    if lane.is_zero() {
-        return Vec::new();
-    } else if lines.count() >= runs.len() * LONG_RUN {
-        return runs.iter().map(|(_, run, _)| lane.sum(run.clone())).collect();
+/// A stripe's late rows are of any hour of the day before it, in no order.
+struct Hours {
+    lanes: usize,
+    sums: Vec<HourSums>,
+    places: BTreeMap<Option<i64>, usize>,
+    /// The last place that was found, for each remainder of an hour's number.
+    recent: [usize; 64],
+}
+
+impl Hours {
+    /// Adds the `rows` of an hour, and returns where its sums are.
+    #[inline]
+    fn count(&mut self, hour: Option<i64>, rows: usize) -> usize {
+        let recent = &mut self.recent[(hour.unwrap_or(0) / HOUR) as usize % 64];
+        if self.sums.get(*recent).is_none_or(|sums| sums.hour != hour) {
+            *recent = *self.places.entry(hour).or_insert_with(|| {
+                self.sums.push(HourSums { hour, rows: 0, lanes: vec![0; self.lanes] });
+                self.sums.len() - 1
+            });
+        }
+        self.sums[*recent].rows += rows as u64;
+        *recent
     }
-    let mut symbols = Vec::new();
-    lane.select(lines, &mut symbols);
-    let mut symbols = symbols.into_iter().map(i128::from);
-    runs.iter().map(|(_, run, _)| symbols.by_ref().take(run.len()).sum()).collect()
+}
+
+/// The zones of one stripe that are summed, ready for each of its lanes.
+struct Runs {
+    /// Of all the zones.
+    lines: Selection,
+    /// If the zones are short, the place of most rows. It has no runs, and gets what they leave of the total.
+    usual: Option<usize>,
+    /// With a `usual` place they are ranges among `lines`, and otherwise of the stripe.
+    runs: Vec<Run>,
+}
+
+impl Runs {
+    /// Also counts the rows. There must be some `zones`, and `lines` are theirs.
+    fn new(directory: &Directory, zones: &[u32], lines: Selection, grain: Grain, hours: &mut Hours) -> Runs {
+        let described = |zones: &[u32]| {
+            let mut times = directory.times_of(if grain == Grain::Hour { zones } else { &[] });
+            let hour = move |(lines, rows)| (times.next().flatten().map(|(lo, _)| hour_of(lo)), lines, rows);
+            directory.sizes_of(zones).map(hour)
+        };
+        let mut runs: Vec<Run> = Vec::new();
+        if lines.count() >= zones.len() * LONG_ZONE {
+            for (hour, own, rows) in described(zones) {
+                let place = hours.count(hour, rows);
+                match runs.last_mut() {
+                    Some((last, run)) if *last == place && run.end == own.start => run.end = own.end,
+                    _ => runs.push((place, own)),
+                }
+            }
+            return Runs { lines, usual: None, runs };
+        }
+        let middle = &zones[zones.len() / 2..];
+        let largest = described(&middle[..middle.len().min(64)]).max_by_key(|&(.., rows)| rows);
+        let usual = largest.and_then(|(hour, ..)| hour);
+        let (mut others, mut end, mut usual_rows) =
+            (vec![(None, 0, 0); ZONES_AT_ONCE.min(zones.len())], 0, 0);
+        for zones in zones.chunks(ZONES_AT_ONCE) {
+            // Whether a zone is late cannot be predicted, so each is written, and most are then passed over.
+            let mut count = 0;
+            for (hour, own, rows) in described(zones) {
+                others[count] = (hour, end, rows);
+                (count, end, usual_rows) =
+                    (count + usize::from(hour != usual), end + own.len(), usual_rows + rows);
+            }
+            for &(hour, start, rows) in &others[..count] {
+                runs.push((hours.count(hour, rows), start..start + rows.div_ceil(DATA)));
+                usual_rows -= rows;
+            }
+        }
+        Runs { lines, usual: Some(hours.count(usual, usual_rows)), runs }
+    }
+
+    /// Gives `add` each place's sum, in any number of parts. `symbols` is only room.
+    fn sum(&self, lane: &Packed, symbols: &mut Vec<i64>, mut add: impl FnMut(usize, i128)) {
+        let Some(usual) = self.usual else {
+            return self.runs.iter().for_each(|(place, run)| add(*place, lane.sum(run.clone())));
+        };
+        symbols.clear();
+        lane.select(&self.lines, symbols);
+        // Neither half can overflow, since a stripe has under 2^31 lines.
+        let (low, high) = symbols.iter().fold((0, 0), |(low, high), &symbol| {
+            let biased = symbol as u64 ^ 1 << 63;
+            (low + (biased & u64::from(u32::MAX)), high + (biased >> 32))
+        });
+        let mut rest = i128::from(low) + (i128::from(high) << 32) - ((symbols.len() as i128) << 63);
+        for (place, run) in &self.runs {
+            let sum = symbols[run.clone()].iter().map(|&symbol| i128::from(symbol)).sum();
+            add(*place, sum);
+            rest -= sum;
+        }
+        add(usual, rest);
+    }
 }

@@ -1,10 +1,10 @@
 //! Where a step may run, best place first.
 //!
 //! A step runs only at a peer that is blind to none of its families (invariant 1). The holder comes
-//! first, then the family's parity slots, which can stand in for it.
+//! first, then its mirrors, and then the family's other parity slots, which can stand in for it.
 
 use aggregate::Job;
-use layout::{Family, FamilySet, Slot, Table};
+use layout::{ColumnId, Family, FamilySet, Slot, Table};
 use net::{Health, PeerId};
 
 use super::Steps;
@@ -22,13 +22,22 @@ impl Portion {
         families.iter().any(|family| self.avoid.contains(table.schema.diagonal().holder(family, self.slice)))
     }
 
-    /// Whether more of it is rebuilt than the times at the window's edges.
+    /// Whether more of it is done without its holders than the times at the window's edges.
     pub fn rebuilds_much(&self, table: &Table, job: &Job) -> bool {
+        self.lacks_holder(table, self.needs(table).families_of(self.columns(table, job)))
+    }
+
+    /// Those that are read for more than the window's edges.
+    pub fn columns(&self, table: &Table, job: &Job) -> Vec<ColumnId> {
         let tested =
             job.ranges.iter().map(|range| range.column).filter(|&id| Some(id) != table.schema.time());
-        let needs = self.needs(table);
-        self.lacks_holder(table, needs.families(job.expressions()).union(needs.families_of(tested)))
+        self.needs(table).columns(job.expressions()).into_iter().chain(tested).collect()
     }
+}
+
+/// Whether steps go to a table's mirrors before its other stand-ins. Relays and leads must agree on that.
+pub(crate) fn prefers_mirrors(node: &Node, table: &Table) -> bool {
+    table.schema.diagonal().families() > 2 && node.reader.mirrors() > 0
 }
 
 /// `spread` varies the choice among equals, so that rebuilding falls on all the survivors. Of a family's parity slots
@@ -43,10 +52,17 @@ pub(crate) fn candidates(
     let (scan, slice, diagonal) = (&portion.share.scan, portion.slice, table.schema.diagonal());
     let avoid = portion.avoid_for(table, families);
     let excepted = families == diagonal.all();
+    // A task that needs mirrors has been cut by class, unless it reads only a few rows there.
+    let class =
+        scan.stripes.first().filter(|_| prefers_mirrors(node, table)).map(|it| layout::class_of(it.id));
+    let is_mirror =
+        |slot, family, rank| class.and_then(|it| diagonal.mirror(it, slice, family, rank)) == Some(slot);
     let cost = |slot, family: Family| match () {
         () if diagonal.holder(family, slice) == slot => 0,
-        () if diagonal.may_decode(slot, family) => 2,
-        () => 3,
+        () if is_mirror(slot, family, 0) => 4,
+        () if is_mirror(slot, family, 1) => 5,
+        () if diagonal.may_decode(slot, family) => 6,
+        () => 9,
     };
     let mut slots: Vec<(u8, Slot)> = Slot::all()
         .filter(|&slot| excepted || diagonal.sees(slot, slice).contains_all(families))

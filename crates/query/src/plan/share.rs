@@ -4,8 +4,10 @@
 //! work on a share decide that here, from the same directory, so no row is counted twice or left
 //! out (invariant 6).
 
+use std::cell::LazyCell;
+
 use aggregate::Between;
-use layout::{Directory, HOUR, Period, Slice, Table, Zone};
+use layout::{Directory, HOUR, Slice, Table};
 use pack::Selection;
 use rebuild::Scan;
 use serde::{Deserialize, Serialize};
@@ -36,7 +38,8 @@ pub(crate) enum Grain {
 /// How the job's time window cuts one stripe.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Cut {
-    /// Some of its zones may lie across an end of the window or of the hole.
+    /// Some of its zones may lie across an end of the window or of the hole. If not, the window holds the whole stripe,
+    /// or is of whole hours.
     pub ragged: bool,
     /// A rollup answers for its rows of these times.
     pub hole: Option<Span>,
@@ -150,56 +153,35 @@ impl Share {
         })
     }
 
-    fn reach_of_zone(&self, stripe: usize, directory: &Directory, number: usize) -> Option<Reach> {
+    #[inline]
+    fn reach_of_zone(
+        &self,
+        stripe: usize,
+        directory: &Directory,
+        number: usize,
+        time: Option<Span>,
+    ) -> Option<Reach> {
         let mut settled = true;
         for range in &self.bounds.index {
             let wanted = (range.lo, range.hi);
             let held = directory.bounds(range.column, number).filter(|&held| overlaps(wanted, held))?;
             settled &= contains(wanted, held) && !directory.has_nulls(range.column, number);
         }
-        self.reach(stripe, directory.time(number), settled)
+        self.reach(stripe, time, settled)
     }
 
-    /// Whether all or none of a period's zones are `wanted`, if its times are enough to tell. An index may still rule some out.
-    fn verdict(&self, stripe: usize, period: &Period, wanted: &[Reach]) -> Option<bool> {
-        match self.reach(stripe, period.time, true) {
-            None => Some(false),
-            Some(Reach::Edge) => None,
-            Some(_) if wanted == [Reach::Edge] => Some(false),
-            Some(_) if !self.bounds.index.is_empty() && self.coded.is_some() => None,
-            // Its zones begin and end in the same hours as it does, so they are coded just if it would be.
-            Some(reach) => Some(wanted.contains(&reach)),
-        }
+    /// Those of `zones` whose reach is `wanted`.
+    fn judge(&self, stripe: usize, directory: &Directory, mut zones: Vec<u32>, wanted: &[Reach]) -> Vec<u32> {
+        let mut times = directory.times_of(&zones);
+        zones.retain(|&number| {
+            let reach = self.reach_of_zone(stripe, directory, number as usize, times.next().flatten());
+            reach.is_some_and(|reach| wanted.contains(&reach))
+        });
+        zones
     }
 
-    /// The zones of a stripe whose reach is `wanted`, in order, of the first `visible`.
-    pub fn zones(&self, stripe: usize, directory: &Directory, visible: usize, wanted: &[Reach]) -> Vec<Zone> {
-        let possible =
-            directory.periods().filter(|period| self.verdict(stripe, period, wanted) != Some(false));
-        let count: usize = possible.clone().map(|period| period.zones.len()).sum();
-        let candidates = match self.bounds.index.first() {
-            Some(range) if count > directory.len() / 4 => {
-                directory.zones_overlapping(range.column, range.lo, range.hi)
-            }
-            _ if count == 0 => return Vec::new(),
-            _ => {
-                let mut candidates = Selection::none(directory.len());
-                possible.flat_map(|period| period.zones).for_each(|&number| candidates.set(number as usize));
-                candidates
-            }
-        };
-        let hidden = directory.hidden_zones();
-        let numbers =
-            candidates.ones().skip_while(|&number| number < hidden).take_while(|&number| number < visible);
-        let numbers = numbers.filter(|&number| self.is_wanted(stripe, directory, number, wanted));
-        numbers.map(|number| directory.zone(number)).collect()
-    }
-
-    fn is_wanted(&self, stripe: usize, directory: &Directory, number: usize, wanted: &[Reach]) -> bool {
-        self.reach_of_zone(stripe, directory, number).is_some_and(|reach| wanted.contains(&reach))
-    }
-
-    /// The lines in which `slice` has a row of one of [`Share::zones`], of the `zones` that were named.
+    /// The lines in which `slice` has a row of a [chosen](Share::chosen) zone, of the `zones` that were named. If there are
+    /// none, the selection is of no lines.
     pub fn lines(
         &self,
         stripe: usize,
@@ -209,114 +191,159 @@ impl Share {
         slice: Slice,
         wanted: &[Reach],
     ) -> Selection {
-        let len = directory.lines_before(zones);
-        let mut lines = Selection::none(len);
-        let ruled_out = self.ruled_out(directory);
-        let is_judged_by_index =
-            self.coded.is_some() || wanted == [Reach::Edge] || ruled_out.count() > directory.len() / 2;
-        if !self.bounds.index.is_empty() && is_judged_by_index {
-            self.zones(stripe, directory, visible, wanted)
-                .iter()
-                .for_each(|zone| lines.set_range(zone.lines_of(slice)));
-            return lines;
-        }
-        let all_at_once = |looks: usize| {
-            if looks < FEW_LOOKS + directory.len() / ZONES_TO_A_LOOK {
-                return None;
-            }
-            let mut zones = self.wanted_by_time(stripe, directory, wanted)?;
-            if !ruled_out.is_empty() {
-                zones.and_not(&ruled_out);
-            }
-            zones.clear_range(0..directory.hidden_zones());
-            zones.clear_range(visible..directory.len());
-            Some(Selection::from_words(directory.lines_of(&zones, slice).words().to_vec(), len))
-        };
-        if let Some(lines) = all_at_once(directory.periods().count()) {
-            return lines;
-        }
-        let periods = directory.periods().map(|period| (self.verdict(stripe, &period, wanted), period.zones));
-        let periods: Vec<_> = periods.collect();
-        let count = |kind| {
-            periods.iter().filter(move |(verdict, _)| *verdict == Some(kind)).map(|(_, zones)| zones.len())
-        };
-        // Start from what most zones are, and visit only the others.
-        let [taken, left]: [usize; 2] = [true, false].map(|kind| count(kind).sum());
-        if let Some(lines) = all_at_once(directory.len() - taken.max(left)) {
-            return lines;
-        }
-        let most_are_wanted = taken > left;
-        if most_are_wanted {
-            lines = Selection::from_words(directory.filled(slice).words().to_vec(), len);
-            lines.clear_range(directory.lines_before(visible)..len);
-        }
-        let mut odd: Vec<usize> = Vec::new();
-        for &(verdict, numbers) in periods.iter().filter(|(verdict, _)| *verdict != Some(most_are_wanted)) {
-            let numbers = numbers[..numbers.partition_point(|&number| (number as usize) < visible)].iter();
-            let numbers = numbers.map(|&number| number as usize);
-            if verdict.is_some() {
-                odd.extend(numbers);
-                continue;
-            }
-            // Late rows' zones lie far apart. Fetched before any is judged, their cache misses overlap.
-            let times: Vec<_> = numbers.clone().map(|number| directory.time(number)).collect();
-            let is_wanted =
-                |time| self.reach(stripe, time, true).is_some_and(|reach| wanted.contains(&reach));
-            let judged = numbers.zip(times).filter(|&(_, time)| is_wanted(time) != most_are_wanted);
-            odd.extend(judged.map(|(number, _)| number));
-        }
-        let lines_of = |number: usize| match most_are_wanted {
-            true => directory.lines_before(number)..directory.lines_before(number + 1),
-            false => directory.zone(number).lines_of(slice),
-        };
-        for odd in odd.into_iter().map(lines_of).collect::<Vec<_>>() {
-            if most_are_wanted { lines.clear_range(odd) } else { lines.set_range(odd) }
-        }
-        for number in ruled_out.ones().take_while(|&number| number < zones) {
-            lines.clear_range(directory.lines_before(number)..directory.lines_before(number + 1));
-        }
-        lines.clear_range(0..directory.lines_before(directory.hidden_zones().min(zones)));
-        lines
+        let chosen = self.chosen_for(slice, stripe, directory, visible, wanted);
+        let lines = if chosen.is_empty() { Selection::default() } else { directory.lines_of(&chosen, slice) };
+        if lines.is_empty() { Selection::default() } else { lines.resized(directory.lines_before(zones)) }
     }
 
-    /// A bit for each zone: whether [`Share::reach`] is `wanted`, if other bounds settle the filter. `None` if that takes
-    /// more than comparing its times with the window's.
-    fn wanted_by_time(&self, stripe: usize, directory: &Directory, wanted: &[Reach]) -> Option<Selection> {
-        let (window, hole) = (self.bounds.time?, self.cuts[stripe].hole);
-        let wants_whole = match self.coded.filter(|_| hole.is_none()) {
-            _ if wanted == [Reach::Edge] => false,
-            None => wanted.contains(&Reach::Inside),
-            Some(Grain::Whole) => wanted.contains(&Reach::Coded),
-            Some(Grain::Hour) => return None,
+    /// A bit for each zone: whether its reach is `wanted`, and it is among the first `visible`.
+    pub fn chosen(
+        &self,
+        stripe: usize,
+        directory: &Directory,
+        visible: usize,
+        wanted: &[Reach],
+    ) -> Selection {
+        // Every zone has a row in the first slice.
+        self.chosen_for(Slice(0), stripe, directory, visible, wanted)
+    }
+
+    /// The same, but it may lack zones that have no row in `slice`.
+    fn chosen_for(
+        &self,
+        slice: Slice,
+        stripe: usize,
+        directory: &Directory,
+        visible: usize,
+        wanted: &[Reach],
+    ) -> Selection {
+        let mut zones = Selection::few(directory.len());
+        if self.bounds.index.iter().any(|range| directory.lacks(range.column, range.lo, range.hi)) {
+            return zones;
+        }
+        let window = self.cutting_window(stripe, directory);
+        let doubtful = match window.and_then(|it| self.few_near(slice, stripe, directory, it, wanted)) {
+            Some(near) => near,
+            None => match self.by_bounds(stripe, directory, window, wanted) {
+                (some, false) => some.places(),
+                (exact, true) => {
+                    zones = exact;
+                    Vec::new()
+                }
+            },
         };
-        let mut zones = directory.zones_during(window);
+        if !doubtful.is_empty() {
+            let mut judged = self.judge(stripe, directory, doubtful, wanted);
+            judged.sort_unstable();
+            judged.into_iter().for_each(|number| zones.set(number as usize));
+        }
+        zones.clear_range(0..directory.hidden_zones());
+        zones.clear_range(visible..directory.len());
+        zones
+    }
+
+    /// The window, unless every zone of the stripe is in it, and none in a hole.
+    fn cutting_window(&self, stripe: usize, directory: &Directory) -> Option<Span> {
+        let Cut { ragged, hole } = self.cuts[stripe];
+        // Only a window of whole hours can pass between zones. Any other that the relay has not marked holds the stripe,
+        // whose times then need not be unpacked.
+        let holds_all = |window| !ragged && !is_whole_hours(window) || directory.is_within(window);
+        self.bounds.time.filter(|&window| hole.is_some() || !holds_all(window))
+    }
+
+    /// Some zones among which are all that are `wanted` and have a row in `slice`, if a stripe has only a few near the times
+    /// that matter. They are in no order, and may be there twice.
+    fn few_near(
+        &self,
+        slice: Slice,
+        stripe: usize,
+        directory: &Directory,
+        window: Span,
+        wanted: &[Reach],
+    ) -> Option<Vec<u32>> {
+        if !directory.is_lasting() {
+            return None;
+        }
+        let hole = self.cuts[stripe].hole;
+        // A zone that lies across an end of a span has the instant just outside it.
+        let outside = |(lo, hi): Span| [lo.checked_sub(1), hi.checked_add(1)];
+        let at = |instant: Option<i64>| instant.map(|it| (it, it));
+        let spans = match hole.map(outside) {
+            _ if !self.wants_within(stripe, wanted) => {
+                let ([first, last], [before, after]) = (outside(window), hole.map_or([None; 2], outside));
+                [first, last, before, after].map(at)
+            }
+            Some([before, after]) => {
+                [before.map(|it| (window.0.min(it), it)), after.map(|it| (it, window.1.max(it))), None, None]
+            }
+            None => [Some(window), None, None, None],
+        };
+        let near = spans.map(|span| span.map(|span| directory.zones_near(span, slice)).unwrap_or_default());
+        let count: usize = near.as_flattened().iter().map(|zones| zones.len()).sum();
+        (count <= FEW_LOOKS + directory.len() / ZONES_TO_A_LOOK).then(|| near.as_flattened().concat())
+    }
+
+    /// The reach of all zones that are not at an edge and that no bounds rule out, if it is the same.
+    fn reach_within(&self, stripe: usize) -> Option<Reach> {
+        match self.coded.filter(|_| self.cuts[stripe].hole.is_none()) {
+            None => Some(Reach::Inside),
+            Some(Grain::Whole) if self.bounds.index.is_empty() => Some(Reach::Coded),
+            Some(_) => None,
+        }
+    }
+
+    /// Whether a zone that is not at an edge may be `wanted`.
+    fn wants_within(&self, stripe: usize, wanted: &[Reach]) -> bool {
+        self.reach_within(stripe).map_or(wanted != [Reach::Edge], |reach| wanted.contains(&reach))
+    }
+
+    /// Compares all zones' bounds at once. Says whether just these zones are `wanted`, or only some of them.
+    fn by_bounds(
+        &self,
+        stripe: usize,
+        directory: &Directory,
+        window: Option<Span>,
+        wanted: &[Reach],
+    ) -> (Selection, bool) {
+        let (hole, wants_within) = (self.cuts[stripe].hole, self.wants_within(stripe, wanted));
+        let mut zones = match window {
+            None if wants_within => Selection::all(directory.len()),
+            None => return (Selection::few(directory.len()), true),
+            Some(window) => directory.zones_during(window),
+        };
+        let hole = hole.filter(|_| window.is_some());
         hole.into_iter().for_each(|hole| zones.and_not(&directory.zones_within(hole)));
-        let whole = || {
-            let mut whole = directory.zones_within(window);
+        // Those that are at no edge.
+        let whole = LazyCell::new(|| {
+            let mut whole =
+                window.map_or_else(|| Selection::all(directory.len()), |it| directory.zones_within(it));
             hole.into_iter().for_each(|hole| whole.and_not(&directory.zones_during(hole)));
             whole
-        };
-        if !wants_whole {
-            zones.and_not(&whole());
+        });
+        if !wants_within {
+            zones.and_not(&whole);
         }
-        if !wanted.contains(&Reach::Edge) {
-            zones.and(&whole());
+        if !wanted.contains(&Reach::Edge) && window.is_some() {
+            zones.and(&whole);
         }
-        Some(zones)
-    }
-
-    /// A bit for each zone: whether its bounds on an index column leave it no row.
-    fn ruled_out(&self, directory: &Directory) -> Selection {
-        let outside = |range: &Between| {
-            let mut zones = Selection::all(directory.len());
-            zones.and_not(&directory.zones_overlapping(range.column, range.lo, range.hi));
-            zones
-        };
-        let either = |mut zones: Selection, more: Selection| {
-            zones.or(&more);
-            zones
-        };
-        self.bounds.index.iter().map(outside).reduce(either).unwrap_or_default()
+        for range in &self.bounds.index {
+            zones.and(&directory.zones_overlapping(range.column, range.lo, range.hi));
+        }
+        if self.reach_within(stripe).is_some() || !wants_within {
+            return (zones, true);
+        } else if !self.bounds.index.is_empty() {
+            return (zones, false);
+        }
+        // The coded route takes just the whole zones that are within an hour.
+        let (mut coded, mut inside) = (whole.clone(), whole.clone());
+        coded.and_not(directory.zones_across_hours());
+        inside.and(directory.zones_across_hours());
+        for (_, those) in
+            [(Reach::Coded, coded), (Reach::Inside, inside)].iter().filter(|it| !wanted.contains(&it.0))
+        {
+            zones.and_not(those);
+        }
+        (zones, true)
     }
 }
 
@@ -325,25 +352,27 @@ mod tests {
     use std::sync::Arc;
 
     use arrow::array::{ArrayRef, Int64Array, RecordBatch, TimestampMicrosecondArray};
-    use layout::{ColumnId, GroupId, Labels, MINUTE, Schema, Snapshot, Table, TableId, Type};
+    use layout::{
+        ColumnId, GroupId, Labels, MINUTE, Schema, Snapshot, StoredDirectory, Table, TableId, Type,
+    };
     use net::PeerId;
     use rand::{RngExt, SeedableRng, rngs::StdRng};
 
     use super::*;
 
     /// Small appends with late rows and NULLs. Some are so scattered that their zones span hours.
-    fn directory(random: &mut StdRng, first: Snapshot) -> Directory {
+    fn directory(random: &mut StdRng, first: Snapshot, appends: i64) -> Directory {
         let columns =
             [("at", Type::Timestamp), ("id", Type::BigInt), ("x", Type::BigInt), ("y", Type::BigInt)];
         let columns = columns.map(|(name, ty)| (name.into(), ty, true));
         let schema = Schema::new(columns.into(), None, vec!["id".into()]).unwrap();
         let table = Table { id: TableId(1), name: "t".into(), schema, labels: Labels::default() };
         let mut directory = Directory::default();
-        for append in 0..60 {
+        for append in 0..appends {
             let (rows, late) = (random.random_range(1..70), if append % 9 == 0 { 0.9 } else { 0.02 });
             let time = |_| match random.random_bool(late) {
                 true => random.random_bool(0.9).then(|| random.random_range(0..20 * HOUR)),
-                false => Some(20 * HOUR + 3 * append * MINUTE),
+                false => Some(20 * HOUR + 180 * append / appends * MINUTE),
             };
             let times = TimestampMicrosecondArray::from_iter((0..rows).map(time));
             let ids = (0..rows).map(|_| random.random_bool(0.99).then_some(append % 5));
@@ -352,14 +381,14 @@ mod tests {
             let batch = RecordBatch::try_new(table.schema.arrow(), arrays).unwrap();
             directory.append(
                 &layout::encode(&table, batch).unwrap().pieces[0].directory,
-                Snapshot(first.0 + append as u64),
+                Snapshot(first.0 + (60 * append / appends) as u64),
             );
         }
         directory
     }
 
     #[test]
-    fn skipping_by_periods_finds_what_asking_every_zone_does() {
+    fn skipping_by_time_finds_what_asking_every_zone_does() {
         compare_with_asking_every_zone(Snapshot(1));
     }
 
@@ -370,8 +399,15 @@ mod tests {
 
     fn compare_with_asking_every_zone(first: Snapshot) {
         let random = &mut StdRng::seed_from_u64(1);
-        let directory = directory(random, first);
-        for _ in 0..3000 {
+        let directories = [directory(random, first, 60), directory(random, first, 900)];
+        for round in 0..3000 {
+            let stored = StoredDirectory::from(directories[usize::from(round % 4 == 0)].clone());
+            let open = &directories[usize::from(round % 4 == 0)];
+            let directory = if round % 5 == 0 {
+                open.clone()
+            } else {
+                stored.unpack(open.len(), Arc::new(drop)).unwrap()
+            };
             let mut span = |unit: i64| {
                 (
                     random.random_range(-2 * HOUR..22 * HOUR) / unit * unit,
@@ -379,6 +415,9 @@ mod tests {
                 )
             };
             let (window, hole, id) = (span(1), span(HOUR), random.random_range(0..5));
+            let minutes = (window.0 / MINUTE * MINUTE + MINUTE, window.1 / MINUTE * MINUTE - 1);
+            let hole =
+                [hole, minutes, (i64::MIN, minutes.1), (minutes.0, i64::MAX)][random.random_range(0..4)];
             let range = Between { column: ColumnId(1), lo: id, hi: id + random.random_range(0..3) };
             let share = Share {
                 scan: Scan {
@@ -398,14 +437,19 @@ mod tests {
             };
             let zones = directory.len().min(random.random_range(1..directory.len() * 3));
             for wanted in [&[Reach::Coded][..], &[Reach::Edge], &[Reach::Inside, Reach::Edge]] {
-                let numbers = (0..zones).filter(|&number| share.is_wanted(0, &directory, number, wanted));
+                let reach = |number| share.reach_of_zone(0, &directory, number, directory.time(number));
+                let numbers =
+                    (0..zones).filter(|&number| reach(number).is_some_and(|it| wanted.contains(&it)));
                 let plain = numbers.map(|number| directory.zone(number));
                 let seen = Snapshot(1)..=share.scan.snapshot;
                 let plain: Vec<_> = plain.filter(|zone| seen.contains(&zone.snapshot)).collect();
                 let visible = directory.zones_at(share.scan.snapshot).min(zones);
-                assert_eq!(share.zones(0, &directory, visible, wanted), plain);
-                let lines = share.lines(0, &directory, zones, visible, Slice(7), wanted);
-                assert!(lines.ones().eq(plain.iter().flat_map(|zone| zone.lines_of(Slice(7)))));
+                let chosen = share.chosen(0, &directory, visible, wanted);
+                assert_eq!(Vec::from_iter(chosen.ones().map(|number| directory.zone(number))), plain);
+                for slice in [0, 1, 7].map(Slice) {
+                    let lines = share.lines(0, &directory, zones, visible, slice, wanted);
+                    assert!(lines.ones().eq(plain.iter().flat_map(|zone| zone.lines_of(slice))));
+                }
             }
         }
     }

@@ -183,7 +183,8 @@ impl Steps {
             }
         }
 
-        let others = tallies.iter().map(|tally| tally.families).chain(safe.iter().map(|test| test.families));
+        let tested = safe.iter().chain(&risky).map(|test| test.families);
+        let others = tallies.iter().map(|tally| tally.families).chain(tested);
         let keys = needs.families(&job.keys);
         let anchor = Some(keys)
             .filter(|keys| !keys.is_empty())

@@ -5,11 +5,12 @@
 //! otherwise are they asked which ones they lack.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::{Group, View};
 use code::{DATA, PARITY};
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use layout::GroupId;
@@ -20,6 +21,7 @@ use tokio::time::Instant;
 use super::sought::Lists;
 use super::{Relay, Sought, Wanted};
 use crate::error::{Failure, LostRange};
+use crate::member::head::Canvass;
 use crate::merge::Gathered;
 use crate::protocol::{Aim, Census, StripeList};
 
@@ -45,6 +47,8 @@ impl Count {
 
 /// The calls to members, each of which gives what its member was asked, and the groups that it has.
 pub(super) type Asked<'a> = FuturesUnordered<BoxFuture<'a, (PeerId, Vec<Encoded<StripeList>>, Vec<GroupId>)>>;
+
+type Canvassed<'a> = Shared<BoxFuture<'a, Arc<BTreeMap<PeerId, Vec<GroupId>>>>>;
 
 impl<'a> Relay<'a> {
     /// The ranges of the stripes that have too few fragments.
@@ -121,6 +125,31 @@ impl<'a> Relay<'a> {
             .is_some_and(|heard| Instant::from_std(heard).elapsed() < HEARD_WITHIN)
     }
 
+    /// For each head, what the members of its branch tell it. Those that it does not bring word of are asked directly.
+    fn canvasses(
+        &self,
+        by_member: &BTreeMap<PeerId, Vec<Encoded<StripeList>>>,
+    ) -> BTreeMap<PeerId, Canvassed<'a>> {
+        let (net, altered, mut by_head) =
+            (&self.node.net, self.table.schema.altered(), BTreeMap::<_, Vec<_>>::new());
+        for (&peer, lists) in by_member {
+            if let Some(head) = self.branches().head_of(peer) {
+                by_head
+                    .entry(head)
+                    .or_default()
+                    .push((peer, Census { table: self.table.id, lists: lists.clone() }));
+            }
+        }
+        let canvass = |head, members| async move {
+            tokio::select! {
+                biased;
+                held = net.call(head, Canvass { altered, members }) => Arc::new(held.ok().and_then(Result::ok).unwrap_or_default()),
+                () = net.stalled(head) => Arc::default(),
+            }
+        };
+        by_head.into_iter().map(|(head, members)| (head, canvass(head, members).boxed().shared())).collect()
+    }
+
     async fn count(
         &self,
         by_member: BTreeMap<PeerId, Vec<Encoded<StripeList>>>,
@@ -128,10 +157,16 @@ impl<'a> Relay<'a> {
         replies: &mut Asked<'a>,
     ) {
         let (net, table) = (&self.node.net, self.table.id);
-        let ask = |(peer, lists): (PeerId, Vec<Encoded<StripeList>>)| async move {
-            let census = Census { table, lists: lists.clone() };
-            let reply = net.call(peer, census).await;
-            (peer, lists, reply.ok().and_then(Result::ok).unwrap_or_default())
+        let canvasses = self.canvasses(&by_member);
+        let ask = |(peer, lists): (PeerId, Vec<Encoded<StripeList>>)| {
+            let canvass = self.branches().head_of(peer).map(|head| canvasses[&head].clone());
+            async move {
+                if let Some(held) = OptionFuture::from(canvass).await.and_then(|it| it.get(&peer).cloned()) {
+                    return (peer, lists, held);
+                }
+                let reply = net.call(peer, Census { table, lists: lists.clone() }).await;
+                (peer, lists, reply.ok().and_then(Result::ok).unwrap_or_default())
+            }
         };
         replies.extend(by_member.into_iter().map(ask).map(FutureExt::boxed));
         while !counts.values().all(Count::is_settled)

@@ -3,18 +3,25 @@
 //! The relay names, from committed state, the stripes that the snapshot sees. A rollup answers for what it can, and
 //! [`scan`] reads the rest. Each part of a stripe goes one way only, so every row is counted once (invariant 6).
 
+mod branches;
 mod buckets;
+mod calls;
 mod census;
 mod coded;
 mod deleted;
+mod deputies;
 mod dispatch;
-mod doubts;
-mod links;
+mod merging;
 mod narrow;
 mod news;
+mod paces;
+mod places;
 mod retained;
+mod retry;
+mod roll_call;
 mod rolled;
 mod scan;
+mod sharing;
 mod sought;
 mod tasks;
 mod times;
@@ -23,11 +30,12 @@ mod watch;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use catalog::{Stripe, View};
+use futures::FutureExt;
 use futures::future::{Either, ready, select};
 use host::Account;
 use layout::{GroupId, Snapshot, StripeName, Summary, Table};
@@ -35,11 +43,11 @@ use net::{PeerId, Request};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use self::branches::Branches;
 use self::census::Asked;
 pub use self::coded::is_linear;
 use self::deleted::Deleted;
-pub(crate) use self::doubts::{Doubts, Followed};
-pub(crate) use self::links::Links;
+pub(crate) use self::deputies::{Duties, deputies};
 pub(crate) use self::retained::horizon;
 pub(crate) use self::sought::{Sought, Stretch};
 use self::times::TimeFilters;
@@ -47,7 +55,7 @@ use crate::Node;
 use crate::error::{Failure, LostRange, unable};
 use crate::merge::Gathered;
 use crate::plan::{Bounds, Needs, SMALL_STEP, Span, Steps, fits};
-use crate::protocol::{Aim, Round};
+use crate::protocol::{Aim, Origin, Round};
 use crate::rollups::Candidate;
 use crate::traffic::Traffic;
 
@@ -101,13 +109,21 @@ impl Wanted {
 }
 
 impl Round {
-    pub async fn run(self, node: &Node, _root: PeerId) -> <Self as Request>::Reply {
+    pub async fn run(self, node: &Node, root: PeerId) -> <Self as Request>::Reply {
         let _following = node.catalog.follow_closely();
         // Roots ask a cell's feeders one after another, and would wait for each that cannot catch up.
         if node.catalog.view().snapshot() < self.needed_view() && node.catalog.is_cut_off() {
             return Err(unable("the relay is cut off from the catalog"));
         }
-        self.relay(node, &node.catalog.view_at(self.needed_view(), None).await?).await
+        // A deputy whose news fell short pulls from the feeder that asks it.
+        let view = node.catalog.view();
+        let feeder = view.feeders(view.cell()).contains(&root).then_some(root);
+        drop(view);
+        self.relay_or_hand_on(node, &node.catalog.view_at(self.needed_view(), feeder).await?, root).await
+    }
+
+    fn account(&self) -> Account {
+        Account { query: self.origin.claim.query, round: self.origin.round }
     }
 
     /// How new a relay's view must be.
@@ -124,11 +140,13 @@ impl Round {
     }
 
     pub async fn relay(&self, node: &Node, view: &Arc<View>) -> Result<Gathered, Failure> {
-        let account = Account { query: self.origin.claim.query, round: self.origin.round };
-        let mut view = view.clone();
+        let (mut view, began, Origin { claim, round, .. }) = (view.clone(), Instant::now(), self.origin);
         loop {
-            match account.scope(Box::pin(self.gather(node, &view))).await? {
-                ControlFlow::Break(gathered) => return Ok(gathered),
+            match self.account().scope(Box::pin(self.gather(node, &view))).await? {
+                ControlFlow::Break(gathered) => {
+                    tracing::trace!(query = claim.query, round, took = ?began.elapsed(), "a round was relayed");
+                    return Ok(gathered);
+                }
                 ControlFlow::Continue(later) => view = later,
             }
         }
@@ -162,6 +180,7 @@ impl Round {
                 }
                 continue;
             }
+            relay.branches.get_or_init(|| Branches::of(&relay, view, &sought));
             groups.extend(sought.lists.iter().map(|list| list.group));
             gathered.add(relay.with_news(view, &sought, relay.answer(view, &sought)).await?, node).await?;
             traffic.add(relay.traffic.into_inner());
@@ -210,6 +229,8 @@ pub(crate) struct Relay<'a> {
     /// Without and with [`Needs::hourly`].
     steps: [Vec<Steps>; 2],
     began: Instant,
+    /// Unset for work that is not a round.
+    branches: OnceLock<Branches>,
     deleted: Mutex<Deleted>,
     /// A wave of its stripes has been read, so it is not to be refused as new work.
     is_under_way: AtomicBool,
@@ -231,11 +252,16 @@ impl<'a> Relay<'a> {
             steps: [false, true]
                 .map(|hourly| Steps::of_parts(&round.job, Needs { schema: &table.schema, hourly })),
             began: Instant::now(),
+            branches: OnceLock::new(),
             deleted: Mutex::new(Deleted::since(view)),
             is_under_way: AtomicBool::new(false),
             traffic: Mutex::default(),
             uncounted: Mutex::default(),
         }
+    }
+
+    fn branches(&self) -> &Branches {
+        self.branches.get_or_init(Branches::default)
     }
 
     /// A lost range ends it at once, but an answer waits to hear that there is none.
@@ -251,7 +277,11 @@ impl<'a> Relay<'a> {
         }
         // Calls that the census can do without are left open meanwhile. Cancelling one costs a packet.
         let mut asked = Asked::new();
-        let (census, read) = (pin!(self.census(view, sought, &mut asked)), pin!(self.read(view, sought)));
+        let Origin { claim, round, .. } = self.round.origin;
+        let census = self.census(view, sought, &mut asked).inspect(|_| {
+            tracing::trace!(query = claim.query, round, took = ?self.began.elapsed(), "a census ended");
+        });
+        let (census, read) = (pin!(census), pin!(self.read(view, sought)));
         let (lost, read) = match select(census, read).await {
             Either::Left((lost, read)) => (lost?, Either::Left(read)),
             Either::Right((Err(failure), _)) if failure.ends_the_query() => return Err(failure),

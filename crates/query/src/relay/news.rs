@@ -28,13 +28,13 @@ impl Relay<'_> {
         }
     }
 
-    /// How new each member's view must be.
+    /// How new each member's view must be. A head passes the news on to its branch.
     fn needs(&self, view: &View, sought: &Sought<'_>) -> BTreeMap<PeerId, Snapshot> {
         let mut by_member = BTreeMap::new();
         for list in &sought.lists {
             let needed = list.snapshot.max(self.table.schema.altered());
             for peer in view.group(list.group).into_iter().flat_map(|group| group.members) {
-                let most = by_member.entry(peer).or_insert(needed);
+                let most = by_member.entry(self.branches().first_hop(peer)).or_insert(needed);
                 *most = needed.max(*most);
             }
         }

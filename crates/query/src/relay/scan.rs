@@ -15,7 +15,6 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::coded::Linear;
-use super::dispatch::Dispatch;
 use super::tasks::{Stripes, Tasks};
 use super::watch::Watch;
 use super::{Relay, Wanted};
@@ -51,13 +50,23 @@ impl Relay<'_> {
             groups.push((group, wanted, linear));
         }
         let tasks = Tasks::of(self, &groups);
-        let watch = Watch::begin(node, round, &tasks, self.is_under_way.load(Relaxed))?;
+        let watch = Watch::begin(
+            node,
+            round,
+            &tasks,
+            self.branches(),
+            self.bounds.time,
+            self.is_under_way.load(Relaxed),
+        )?;
         let overdue = node.net.stretched(LEAST_OVERDUE) + watch.most_work() * OVERDUE;
 
         // Set when the tasks have ended, to whether they succeeded.
         let ended = watch::Sender::<Option<bool>>::default();
         let run_tasks = async {
-            let outcome = Dispatch::all(self, tasks.pending, &watch).await;
+            let outcome = match self.shared_with_mirrors(view, tasks.pending, &watch).await {
+                Ok(tasks) => self.have_done(tasks, &watch).await,
+                Err(refusal) => Err(refusal),
+            };
             ended.send_replace(Some(outcome.is_ok()));
             // A task that fails for want of members says less than they do, so wait for them.
             match outcome {

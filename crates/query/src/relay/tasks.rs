@@ -6,20 +6,21 @@ use std::time::Duration;
 use aggregate::Kind;
 use catalog::{Group, View};
 use expr::{Expr, ValueType};
-use layout::{FamilySet, PARITY, Slice, SlotSet, StripeName, WIDTH};
+use layout::{CLASSES, FamilySet, PARITY, Slice, SlotSet, StripeName, WIDTH};
 use net::PeerId;
 use rebuild::{Encoded, Scan};
 
+use super::branches::Way;
 use super::coded::Linear;
 use super::{Relay, Wanted};
 use crate::Route;
 use crate::error::Failure;
 use crate::failover::Shortages;
 use crate::plan::{Grain, Needs, SMALL_STEP, Share, Steps, share_of};
-use crate::protocol::{Portion, Size, Task};
+use crate::protocol::{Avoided, Portion, Size, Task};
 
 /// About how many rows one task scans. Smaller tasks repeat their keys; larger ones leave cores idle.
-const TASK_LINES: u64 = 1 << 22;
+pub(super) const TASK_LINES: u64 = 1 << 22;
 /// The same where most rows may bring a new key, so that a larger table would only outgrow the caches.
 const WIDE_TASK_LINES: u64 = 1 << 20;
 /// A task is not cut shorter than this just to give another core some work.
@@ -35,8 +36,15 @@ pub(super) struct Pending {
     pub task: Task,
     /// See [`Dealt::is_cut`](crate::protocol::Dealt::is_cut).
     pub is_cut: bool,
+    /// It goes to its mirrors, unless one of them is out, has failed or is shunned: see [`super::sharing`].
+    pub is_shared: bool,
+    pub way: Way,
     /// The leads that have failed since the last retry.
     pub failed: Vec<PeerId>,
+    /// The peers that had it when it was hedged.
+    pub shunned: Vec<PeerId>,
+    /// About how long it takes its holders, for each of its stripes.
+    pub cost: Duration,
     pub retries: u32,
     pub shortages: Shortages,
 }
@@ -100,7 +108,11 @@ impl Tasks {
                     self.pending.push(Pending {
                         task,
                         is_cut: false,
+                        is_shared: false,
+                        way: Way::Any,
                         failed: Vec::new(),
+                        shunned: Vec::new(),
+                        cost: cost / run.len() as u32,
                         retries: 0,
                         shortages: <_>::default(),
                     });
@@ -113,7 +125,7 @@ impl Tasks {
 impl Relay<'_> {
     /// Guesses from their types how many values the keys have, and the measures that list theirs. A wrong guess costs
     /// only time: a task that outgrows its memory is asked again in chunks. Every round must guess alike.
-    fn task_lines(&self) -> u64 {
+    pub(super) fn task_lines(&self) -> u64 {
         let (job, schema) = (&self.round.job, &self.table.schema);
         let is_hour = |expr: &Expr| Needs { schema, hourly: true }.columns([expr]).is_empty();
         let is_label = |id| !self.table.labels.of(id).is_empty();
@@ -206,10 +218,37 @@ impl Pending {
     }
 
     pub fn by_stand_in(&self) -> Vec<Pending> {
-        let parts = self.split(|_, name| rebuild::stand_in_of(name.id));
-        parts
-            .map(|(spread, part)| Pending { task: Task { spread, ..part.task }, is_cut: true, ..part })
-            .collect()
+        self.clone().set_apart(|_| true).0
+    }
+
+    /// A task for each class of its stripes that `is_apart`, and one for all the others.
+    pub fn set_apart(self, is_apart: impl Fn(usize) -> bool) -> (Vec<Pending>, Option<Pending>) {
+        if !(0..CLASSES).any(&is_apart) {
+            return (Vec::new(), Some(self));
+        }
+        let (mut apart, mut rest) = (Vec::new(), None);
+        for (class, part) in
+            self.split(|_, name| Some(rebuild::stand_in_of(name.id)).filter(|&it| is_apart(it)))
+        {
+            match class {
+                Some(spread) => {
+                    apart.push(Pending { task: Task { spread, ..part.task }, is_cut: true, ..part })
+                }
+                None => rest = Some(part),
+            }
+        }
+        (apart, rest)
+    }
+
+    /// Its parts as they were done for an `earlier` round.
+    pub fn cut_as(self, earlier: &Avoided) -> impl Iterator<Item = Pending> + use<> {
+        let (Portion { share, slice, part, .. }, mut was_cut) = (&self.task.portion, [None; CLASSES]);
+        for name in share.scan.stripes.iter().take_while(|_| !earlier.is_empty()) {
+            let dealt = || earlier.get(&(name.id, *slice, *part)).is_some_and(|it| it.is_cut);
+            was_cut[rebuild::stand_in_of(name.id)].get_or_insert_with(dealt);
+        }
+        let (apart, rest) = self.set_apart(|class| was_cut[class] == Some(true));
+        rest.into_iter().chain(apart)
     }
 
     /// The same rows, in the groups where `view` has them.
@@ -219,7 +258,8 @@ impl Pending {
             if group.id != part.task.portion.share.scan.group {
                 let mut share = Share::clone(&part.task.portion.share);
                 (share.scan.group, share.scan.members) = (group.id, group.members);
-                part.task.portion.share = Encoded::new(share);
+                // Its new members may have no mirrors of it yet.
+                (part.task.portion.share, part.is_shared) = (Encoded::new(share), false);
             }
             Ok(part)
         };

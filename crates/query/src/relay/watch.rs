@@ -1,71 +1,49 @@
-//! Watches the peers that a round relies on, and says which to do without.
-//!
-//! This is the only place where a query hedges a holder. It pings, and [`flow::Hedge`] decides.
+//! Pings the peers that a round relies on. Their answers say who is out, how busy the cell is, and whether a new query
+//! should begin at all.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use flow::{Hedge, Progress};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt};
+use flow::STRAGGLERS;
 use net::{Net, PeerId};
 use parking_lot::Mutex;
+use rebuild::Scan;
+use schedule::Outlook;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
+use super::branches::Branches;
+use super::roll_call::RollCalls;
 use super::tasks::Tasks;
-use super::{Links, doubts};
 use crate::Node;
 use crate::error::Failure;
+use crate::plan::Span;
 use crate::protocol::{Round, Size};
 
 /// The answers to its first pings may show that a query should not have begun.
 const REFUSE_WITHIN: Duration = Duration::from_millis(200);
-/// A round that takes so long is logged.
-const WORTH_A_LINE: Duration = Duration::from_millis(100);
+/// How long a task waits for peers that are silent, if no other may take their place.
+const SILENCE: Duration = Duration::from_secs(2);
 
 pub(super) struct Watch<'a> {
     net: &'a Net,
-    links: &'a Links,
     round: &'a Round,
     began: Instant,
-    members: Vec<PeerId>,
+    /// Of the rows that the round reads, since 1970.
+    first_day: i64,
+    members: BTreeSet<PeerId>,
+    most_work: Duration,
     /// Whether any task is large enough to queue with the scans.
     has_scans: bool,
     is_under_way: bool,
-    hedge: Mutex<Hedge<PeerId>>,
-    /// Every call of the round so far, with the peers that it relies on while it is open.
-    calls: Mutex<Vec<Option<Arc<[PeerId]>>>>,
-    out: watch::Sender<BTreeSet<PeerId>>,
-    /// Those that were out before the round had waited for anybody.
-    known: BTreeSet<PeerId>,
-    course: Mutex<Course>,
-}
-
-/// What a round waited for. Times are in milliseconds from its start.
-#[derive(Default)]
-struct Course {
-    /// When each peer was first done without.
-    out_at: BTreeMap<PeerId, u128>,
-    /// The peers that the call which ended last relied on.
-    last: Option<Arc<[PeerId]>>,
-}
-
-/// A call counts as open until this is dropped.
-pub(super) struct Open<'a>(&'a Watch<'a>, usize);
-
-impl Open<'_> {
-    pub fn answered(self) {
-        let needs = self.0.calls.lock()[self.1].take();
-        self.0.course.lock().last = needs;
-    }
-}
-
-impl Drop for Open<'_> {
-    fn drop(&mut self) {
-        self.0.calls.lock()[self.1] = None;
-    }
+    outlook: Mutex<Outlook<PeerId>>,
+    /// The shortest queue that each member has told of. Its later answers count the round's own tasks too.
+    queues: Mutex<BTreeMap<PeerId, Duration>>,
+    /// What the leads of the batches that have ended said, in ascending order.
+    shortages: Mutex<Vec<Duration>>,
+    roll_calls: Mutex<RollCalls>,
+    /// Those that are out by a roll call.
+    cut_off: watch::Sender<BTreeSet<PeerId>>,
 }
 
 impl<'a> Watch<'a> {
@@ -74,25 +52,28 @@ impl<'a> Watch<'a> {
         node: &'a Node,
         round: &'a Round,
         Tasks { work, pending }: &Tasks,
+        branches: &Branches,
+        window: Option<Span>,
         is_under_way: bool,
     ) -> Result<Self, Failure> {
-        let (net, links) = (&node.net, &node.links);
+        let (net, began, members) = (&node.net, Instant::now(), BTreeSet::from_iter(work.keys().copied()));
         let has_scans = pending.iter().any(|it| it.task.portion.size != Size::Small);
-        let (began, members) = (Instant::now(), Vec::from_iter(work.keys().copied()));
-        let hedge = Mutex::new(Hedge::new(work.clone(), began.into_std()));
+        let (most_work, (outlook, queues, shortages, roll_calls, cut_off)) =
+            (work.values().copied().max().unwrap_or_default(), <_>::default());
         let watch = Watch {
             net,
-            links,
             round,
             began,
+            first_day: window.map_or(i64::MIN, |(first, _)| first.div_euclid(24 * layout::HOUR)),
             members,
+            most_work,
             has_scans,
             is_under_way,
-            hedge,
-            calls: Mutex::default(),
-            out: <_>::default(),
-            known: BTreeSet::new(),
-            course: Mutex::default(),
+            outlook,
+            queues,
+            shortages,
+            roll_calls,
+            cut_off,
         };
         watch.admit()?;
         // These share their writes with the requests. A later round has just heard from everyone.
@@ -100,97 +81,78 @@ impl<'a> Watch<'a> {
             .earlier
             .as_ref()
             .map_or(Duration::ZERO, |_| flow::ping_gap(Duration::ZERO, watch.members(), &net.usual()));
-        watch.members.iter().for_each(|&peer| net.ping(peer, gap));
-        watch.judge();
-        let known = watch.out.borrow().clone();
-        Ok(Watch { known, ..watch })
-    }
-
-    /// Logs a long round, and spares other relays the wait for those that it has found to be out.
-    pub fn end(&self, node: &Node) {
-        let took = self.began.elapsed();
-        if took >= WORTH_A_LINE && tracing::enabled!(tracing::Level::DEBUG) {
-            let (Course { out_at, last }, origin) = (&*self.course.lock(), self.round.origin);
-            let hedged = Vec::from_iter(out_at.keys().filter(|&&peer| self.hedge.lock().is_hedged(peer)));
-            let (flow::Usual { timeout, lag, .. }, work) = (self.net.usual(), self.most_work());
-            let (query, round, ms) = (origin.claim.query, origin.round, took.as_millis());
-            tracing::debug!(
-                query,
-                round,
-                ms,
-                ?work,
-                ?timeout,
-                ?lag,
-                ?out_at,
-                ?hedged,
-                ?last,
-                "a round ended"
-            );
-        }
-        doubts::share(node, self.out.borrow().difference(&self.known).copied().collect(), &self.members);
+        let first_hops = BTreeSet::from_iter(watch.members.iter().map(|&peer| branches.first_hop(peer)));
+        first_hops.into_iter().for_each(|peer| net.ping(peer, gap));
+        watch.judge(&BTreeSet::new());
+        Ok(watch)
     }
 
     pub fn members(&self) -> usize {
         self.members.len()
     }
 
+    /// A guess at the most work that any peer has.
     pub fn most_work(&self) -> Duration {
-        self.hedge.lock().most_work()
+        self.most_work
     }
 
-    pub fn is_small(&self) -> bool {
-        self.hedge.lock().is_small()
+    pub fn outlook(&self) -> Outlook<PeerId> {
+        let shortages = self.shortages.lock();
+        let usual = shortages.get(shortages.len() / 2).copied().unwrap_or_default();
+        Outlook { shortage: usual.max(self.net.usual().lag), ..self.outlook.lock().clone() }
+    }
+
+    pub fn note_shortage(&self, shortage: Duration) {
+        let mut shortages = self.shortages.lock();
+        let place = shortages.partition_point(|&other| other <= shortage);
+        shortages.insert(place, shortage);
     }
 
     pub fn is_out(&self, peer: PeerId) -> bool {
-        self.out.borrow().contains(&peer)
+        self.outlook.lock().out.contains(&peer)
     }
 
-    pub fn open(&'a self, needs: Arc<[PeerId]>) -> Open<'a> {
-        let mut calls = self.calls.lock();
-        calls.push(Some(needs));
-        Open(self, calls.len() - 1)
+    /// Whether it is out for its broken links to other members.
+    pub fn is_cut_off(&self, peer: PeerId) -> bool {
+        self.cut_off.borrow().contains(&peer)
     }
 
-    /// Whether it is out, and not merely hedged for being busy.
-    pub fn is_broken(&self, peer: PeerId) -> bool {
-        self.is_out(peer) && !self.hedge.lock().is_hedged(peer)
+    /// Resolves once some peer `is_needed` that is cut off.
+    pub async fn until_cut_off(&self, is_needed: impl Fn(PeerId) -> bool) {
+        _ = self.cut_off.subscribe().wait_for(|peers| peers.iter().any(|&peer| is_needed(peer))).await;
     }
 
-    /// Resolves when `holds`, which depends only on who is out.
-    pub async fn until(&self, holds: impl Fn() -> bool) {
-        let mut changes = self.out.subscribe();
-        while !holds() {
-            _ = changes.changed().await;
+    /// If no batch has ended for too long, finds out who is cut off in the groups of the `open` tasks, and says so.
+    pub fn call_the_roll<'s>(&self, quiet: Duration, open: impl Iterator<Item = &'s Scan>) -> bool {
+        let has_stalled = quiet >= RollCalls::stall(self.net, self.most_work);
+        if has_stalled {
+            self.roll_calls.lock().ask(self.net, open);
         }
+        has_stalled
     }
 
-    /// Runs for as long as the round does. It ends only to refuse a query that has just begun.
-    pub async fn run(&self) -> Failure {
-        let answered = |peer| self.net.answered(peer);
-        let mut pings: FuturesUnordered<_> = self.members.iter().copied().map(answered).collect();
-        loop {
-            // On crowded cores nobody is done without so soon, and each look takes from the work.
-            let lag = self.net.usual().lag;
-            tokio::select! {
-                biased;
-                Some(()) = pings.next(), if lag < flow::CROWDED => {}
-                () = sleep(flow::look_again_after(self.began.elapsed()).max(lag)) => {}
-            }
-            // Answers that lie unread must not count as missing.
-            tokio::task::yield_now().await;
-            while let Some(Some(())) = pings.next().now_or_never() {}
-            if self.began.elapsed() < REFUSE_WITHIN.max(self.net.timeout())
-                && let Err(refusal) = self.admit()
-            {
-                return refusal;
-            }
-            self.judge();
-            let mut awaited = self.out.borrow().clone();
-            awaited.extend(self.open_calls().iter().flat_map(|needs| needs.iter()));
-            let gap = flow::ping_gap(self.began.elapsed(), awaited.len(), &self.net.usual());
-            awaited.iter().for_each(|&peer| self.net.ping(peer, gap));
+    /// Whether it is dead or has long been silent.
+    pub fn is_gone(&self, peer: PeerId) -> bool {
+        self.net.is_down(peer)
+            || self.is_out(peer) && self.net.unanswered(peer) >= self.net.stretched(SILENCE)
+    }
+
+    /// On crowded cores nobody is done without so soon, and each look takes from the work.
+    pub fn look_again_after(&self) -> Duration {
+        flow::look_again_after(self.began.elapsed()).max(self.net.usual().lag)
+    }
+
+    /// Brings the outlook up to date. It fails to refuse a query that has just begun.
+    pub fn look(&self, awaited: impl Iterator<Item = PeerId>) -> Result<(), Failure> {
+        if self.began.elapsed() < REFUSE_WITHIN.max(self.net.timeout()) {
+            self.admit()?;
         }
+        let mut awaited = BTreeSet::from_iter(awaited);
+        self.judge(&awaited);
+        awaited.extend(&self.outlook.lock().out);
+        let gap = flow::ping_gap(self.began.elapsed(), awaited.len(), &self.net.usual());
+        awaited.iter().for_each(|&peer| self.net.ping(peer, gap));
+        Ok(())
     }
 
     /// A query that has been let in is not given up halfway.
@@ -201,24 +163,28 @@ impl<'a> Watch<'a> {
         if is_new && !load().admits(!self.has_scans) { Err(Failure::Busy) } else { Ok(()) }
     }
 
-    fn open_calls(&self) -> Vec<Arc<[PeerId]>> {
-        self.calls.lock().iter().flatten().cloned().collect()
-    }
-
-    fn judge(&self) {
-        let options = self.round.origin.options;
-        if options.no_hedges {
-            return;
+    fn judge(&self, awaited: &BTreeSet<PeerId>) {
+        let (usual, hedges) = (self.net.usual(), !self.round.origin.options.no_hedges);
+        let mut outlook = Outlook { round_trip: usual.hedge_after(Duration::ZERO), ..Outlook::default() };
+        let (mut queues, cut_off) = (self.queues.lock(), self.roll_calls.lock().cut_off());
+        for &peer in self.members.union(awaited) {
+            let estimate = self.net.estimate(peer).for_rows_from(self.first_day);
+            if self.net.is_down(peer) || hedges && estimate.is_out(&usual, self.most_work) {
+                outlook.out.insert(peer);
+            } else if estimate.is_silent(&usual) {
+                outlook.silent.insert(peer);
+            } else if self.net.unanswered(peer).is_zero() && estimate.heard >= Some(self.began.into_std()) {
+                queues
+                    .entry(peer)
+                    .and_modify(|it| *it = estimate.load.long.min(*it))
+                    .or_insert(estimate.load.long);
+            }
         }
-        let (calls, made) = (self.open_calls(), self.calls.lock().len());
-        let open: Vec<&[PeerId]> = calls.iter().map(|needs| &**needs).collect();
-        let progress = Progress { made, open: &open, is_awaited: !options.background };
-        let (now, usual) = (Instant::now().into_std(), self.net.usual());
-        let mut out = self.hedge.lock().judge(now, &usual, &progress, |peer| self.net.estimate(peer));
-        out.extend(self.links.cut_off());
-        if self.out.send_if_modified(|known| std::mem::replace(known, out) != *known) {
-            let (out_at, now) = (&mut self.course.lock().out_at, self.began.elapsed().as_millis());
-            self.out.borrow().iter().for_each(|&peer| _ = out_at.entry(peer).or_insert(now));
-        }
+        let mut queues = Vec::from_iter(queues.values().copied());
+        queues.sort_unstable_by(|a, b| b.cmp(a));
+        outlook.crowding = queues.get(STRAGGLERS).copied().unwrap_or_default();
+        outlook.out.extend(&cut_off);
+        self.cut_off.send_if_modified(|known| std::mem::replace(known, cut_off) != *known);
+        *self.outlook.lock() = outlook;
     }
 }

@@ -45,6 +45,8 @@ const MERGED_LINES: u64 = 250_000;
 const MERGING_LINES: u64 = 4 * MERGED_LINES;
 /// The most stripes in a new build, however small they are.
 const BUILD_STRIPES: usize = 4096;
+/// The stripes behind one that the rollup cannot hold are often like it. So they are tried singly, up to so many in one step.
+const MOST_UNFIT: usize = 32;
 /// Builds are merged this many at a time, or more.
 const MERGED_BUILDS: usize = 4;
 /// A member that has stalled for this long, or is this far behind the tenth, is left to mend its sheets later.
@@ -81,7 +83,7 @@ impl Chain<'_> {
         let is_in_reach = |stripe: &StripeRef| {
             self.view.group(stripe.group).is_some_and(|group| self.view.has_ten_up(group))
         };
-        let (mut most, mut passed_over) = (next_rows(self.builds()), BTreeSet::new());
+        let (mut most, mut passed_over, mut unfit) = (next_rows(self.builds()), BTreeSet::new(), 0);
         loop {
             let (mut rows, mut together) = (0, Summary::default());
             let fits = |stripe: &StripeRef| {
@@ -93,9 +95,10 @@ impl Chain<'_> {
             };
             let waiting = self.view.unrolled(self.rollup).filter(is_in_reach);
             let waiting = waiting.filter(|stripe| !passed_over.contains(&stripe.id));
-            let stripes = Vec::from_iter(waiting.take(BUILD_STRIPES).take_while(fits));
+            let mut stripes = Vec::from_iter(waiting.take(BUILD_STRIPES).take_while(fits));
+            stripes.reverse();
             if stripes.is_empty() {
-                return if passed_over.is_empty() { Ok(()) } else { Err(Failure::Unable) };
+                return if passed_over.len() == unfit { Ok(()) } else { Err(Failure::Unable) };
             }
             match self.extend(definition.clone(), &stripes).await {
                 Ok(lost) if lost.is_empty() => return Ok(()),
@@ -107,15 +110,25 @@ impl Chain<'_> {
                         return Err(Failure::Unable);
                     }
                 }
-                // The same stripes might never fit a peer with a small budget.
-                Err(Failure::NoMemory | Failure::Busy | Failure::Data(aggregate::Error::TooLarge))
-                    if stripes.len() > 1 =>
-                {
+                // The same stripes might never fit a peer with a small budget. And the rollup may be able to hold all but one.
+                Err(Failure::NoMemory | Failure::Busy | Failure::Data(_)) if stripes.len() > 1 => {
                     most = rows / 2
                 }
                 // Its keys may be too many only with those of the rows that have expired.
-                Err(Failure::Data(_)) if self.builds().iter().any(|build| build.trimmed) => {
+                Err(Failure::Data(aggregate::Error::UnfitRollup(_)))
+                    if self.builds().iter().any(|build| build.trimmed) =>
+                {
                     return self.start_afresh().await;
+                }
+                Err(Failure::Data(why)) if self.view.gate().floor >= format::V4 => {
+                    let (stripe, why) = (stripes[0].id, why.without_values());
+                    tracing::info!(rollup = self.rollup.name, %stripe, %why, "a rollup passes over a stripe");
+                    self.propose(Command::PassOver { rollup: self.rollup.id, stripe, why }).await?;
+                    passed_over.insert(stripe);
+                    (most, unfit) = (0, unfit + 1);
+                    if unfit == MOST_UNFIT {
+                        return Ok(());
+                    }
                 }
                 Err(Failure::Data(why)) => {
                     let why = why.without_values();

@@ -30,15 +30,15 @@ type Stalls = BTreeMap<RollupId, Stall>;
 /// For each build that this peer lacks, since when it has not found ten members that have it.
 type Unreadable = BTreeMap<BuildId, Instant>;
 
-/// Stripes have waited behind a chain's `last` build since then.
+/// Stripes have waited since then, and the `last` [progress](View::progress_of) was the same.
 #[derive(Clone, Copy)]
 struct Stall {
-    last: Option<BuildId>,
+    last: [Option<BuildId>; 2],
     since: Instant,
 }
 
 impl Stall {
-    fn observe(earlier: Option<Stall>, last: Option<BuildId>, now: Instant) -> Stall {
+    fn observe(earlier: Option<Stall>, last: [Option<BuildId>; 2], now: Instant) -> Stall {
         earlier.filter(|stall| stall.last == last).unwrap_or(Stall { last, since: now })
     }
 
@@ -99,7 +99,7 @@ async fn work(
         let has_turn = match place_in_line(&chain) {
             Some(0) => true,
             Some(place) if view.unrolled(rollup).next().is_some() => {
-                let (last, now) = (chain.builds().last().map(|build| build.id), Instant::now());
+                let (last, now) = (view.progress_of(rollup.id), Instant::now());
                 let stall = Stall::observe(earlier.get(&rollup.id).copied(), last, now);
                 stalls.insert(rollup.id, stall);
                 stall.calls_for(place, now)
@@ -131,7 +131,7 @@ mod tests {
         let (began, mut stall) = (Instant::now(), None);
         let mut helpers = |seconds, last| {
             let now = began + Duration::from_secs(seconds);
-            let stall = *stall.insert(Stall::observe(stall, Some(BuildId(last)), now));
+            let stall = *stall.insert(Stall::observe(stall, [Some(BuildId(last)), None], now));
             (1..=PARITY).filter(|&place| stall.calls_for(place, now)).count()
         };
         let seen =

@@ -1,5 +1,6 @@
 //! The peer that a client asked. It puts each round of a query to one relay in every cell.
 
+mod cell;
 mod errands;
 mod lookups;
 mod relays;
@@ -14,33 +15,23 @@ use aggregate::{Ask, Finished, Job, Reply, Scatter};
 use bytes::Bytes;
 use catalog::{CellId, View};
 use flow::Claim;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use host::Account;
 use layout::{Digest, Snapshot, Table};
-use net::{Health, Meter, PeerId};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use self::cell::Asking;
 pub(crate) use self::errands::ERRANDS_AT_ONCE;
 pub use self::errands::Errand;
 pub(crate) use self::lookups::{Lookups, Version};
 pub(crate) use self::relays::keep_connected;
 use self::waits::Waits;
 use crate::error::{Failure, LostRange, QueryError, unable};
-use crate::failover::first_of;
 use crate::merge::Gathered;
 use crate::protocol::{Aim, Avoided, Origin, Round};
 use crate::quorum::digest_of;
 use crate::{Node, Options, Report};
-
-/// How many of a cell's peers are tried as its relay, before the root does that job itself.
-const RELAYS: usize = 4;
-/// A root whose own link is slow, or just was, finds everyone slow and would hedge nobody. So it has another peer relay.
-const MOST_TIMEOUT: Duration = Duration::from_millis(400);
-/// Ten members are quick to say that they are there. Only a relay that will find the same loss waits long, for silent ones.
-const SECOND_OPINION: Duration = Duration::from_secs(2);
 
 pub(crate) struct Root {
     me: Weak<Root>,
@@ -88,7 +79,9 @@ impl Root {
     }
 
     pub fn take_report(&self) -> Report {
-        std::mem::take(&mut *self.report.lock())
+        let report = std::mem::take(&mut *self.report.lock());
+        tracing::debug!(query = self.query, took = ?self.began.elapsed(), bytes = report.network_bytes, "a query ended");
+        report
     }
 
     /// Runs a round as a task of its own, which ends when this future is dropped. With nothing to `ask`, it is a census.
@@ -165,7 +158,8 @@ impl Root {
         };
         let origin = Origin { claim, round: number, options: self.options };
         let altered = self.tables.readable_table(job.table).map(|it| it.schema.altered()).unwrap_or_default();
-        let waits = Waits::begin(origin);
+        let cells = relays::of_all_cells(view, &self.node.catalog.voters(), self.node.net.me(), ask.page());
+        let waits = Waits::begin(origin, cells.len());
         let ask_cell = async |(cell, relays)| {
             let earlier = self.answered.lock().get(&(name, cell)).cloned();
             let (job, ask) = (job.clone(), ask.clone());
@@ -180,7 +174,7 @@ impl Root {
                 aim: if census_only { Aim::Census } else { Aim::Read },
                 is_repeated: false,
             };
-            let mut gathered = self.ask_cell(view, relays, &round, &waits).await?;
+            let mut gathered = Asking::new(&self.node, view, &round, &waits).answer(relays).await?;
             if gathered.lost.is_empty() && !census_only {
                 let avoided = Arc::new(std::mem::take(&mut gathered.avoided));
                 let mut answered = self.answered.lock();
@@ -192,86 +186,9 @@ impl Root {
             }
             Ok(gathered)
         };
-        let cells = relays::of_all_cells(view, &self.node.catalog.voters(), self.node.net.me(), ask.page());
         let mut gathered = Gathered::all(cells.into_iter().map(ask_cell).collect(), &self.node).await?;
         gathered.merge(&self.node).await?;
         Ok(gathered)
-    }
-
-    /// A relay calls a stripe lost if it cannot reach ten members, and its own links may be to blame. So the round is put
-    /// to another, as long as there is one that can.
-    async fn ask_cell(
-        &self,
-        view: &Arc<View>,
-        mut relays: Vec<PeerId>,
-        round: &Round,
-        waits: &Waits,
-    ) -> Result<Gathered, Failure> {
-        let (node, me, meter) = (&*self.node, self.node.net.me(), &Meter::default());
-        let is_fit = node.net.timeout() < MOST_TIMEOUT && node.net.health(me) == Health::Up;
-        relays.retain(|&relay| is_fit || relay != me);
-        relays.truncate(RELAYS);
-        relays.extend((!relays.contains(&me)).then_some(me));
-        let ask = async |relay, is_repeated| {
-            Ok((relay, self.ask_relay(relay, &Round { is_repeated, ..round.clone() }, meter).await?))
-        };
-        let ask_first_of = async |relays: &[PeerId], is_repeated: bool| {
-            let ask = |relay, before: &[PeerId]| ask(relay, is_repeated || !before.is_empty());
-            first_of(relays, ask, |relay| node.net.stalled(relay)).await
-        };
-        // Where there is one cell, each root is its own relay, and saves a hop.
-        let is_only_cell = view.cells().len() == 1 && view.cell() == round.cell;
-        let (mut asked, mut gathered) = if is_only_cell && round.ask.page() == 0 && is_fit {
-            (me, round.relay(node, view).await?)
-        } else {
-            relays.sort_by_cached_key(|&relay| node.net.health(relay) != Health::Up);
-            ask_first_of(&relays, false).await?
-        };
-        waits.answered(round.cell, [relays[0], asked]);
-        if !gathered.lost.is_empty() {
-            relays.extend(relays::spares(node, view, round.cell, &relays));
-        }
-        while !gathered.lost.is_empty() {
-            relays.retain(|&relay| relay != asked);
-            let Some(better) = self.relay_that_lacks_nothing(&relays, round, meter).await? else {
-                break;
-            };
-            relays.sort_by_key(|&relay| relay != better);
-            (asked, gathered) = ask_first_of(&relays, true).await?;
-        }
-        gathered.report.network_bytes += meter.total();
-        Ok(gathered)
-    }
-
-    async fn ask_relay(&self, relay: PeerId, round: &Round, meter: &Meter) -> Result<Gathered, Failure> {
-        let node = &*self.node;
-        match relay == node.net.me() {
-            true => round.relay(node, &node.catalog.cell_view(round.cell, round.needed_view()).await?).await,
-            false => node.net.call_metered(relay, round.clone(), meter).await?,
-        }
-    }
-
-    /// The first of `relays` to find ten fragments of all the round's stripes. It fails if one knows that they were deleted,
-    /// which a relay that is cut off from the catalog takes for a loss.
-    async fn relay_that_lacks_nothing(
-        &self,
-        relays: &[PeerId],
-        round: &Round,
-        meter: &Meter,
-    ) -> Result<Option<PeerId>, Failure> {
-        let census = &Round { aim: Aim::SecondOpinion, ..round.clone() };
-        let ask = |&relay: &PeerId| async move { (relay, self.ask_relay(relay, census, meter).await) };
-        let mut replies: FuturesUnordered<_> = relays.iter().map(ask).collect();
-        let first = async {
-            loop {
-                match replies.next().await? {
-                    (relay, Ok(gathered)) if gathered.lost.is_empty() => return Some(Ok(relay)),
-                    (_, Err(Failure::Dropped)) => return Some(Err(Failure::Dropped)),
-                    _ => {}
-                }
-            }
-        };
-        self.node.net.within(SECOND_OPINION, first).await.flatten().transpose()
     }
 
     /// The round's one reply, or else the query's error.

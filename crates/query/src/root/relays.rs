@@ -2,6 +2,7 @@
 //!
 //! All roots keep to its feeders, whose views are the freshest. A relay that is used often also has its connections open
 //! and knows who is out. Any other peer would begin with a handshake with each of its cell, and meet every frozen one anew.
+//! A busy feeder hands rounds on to a few others (`relay::deputies`).
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use net::PeerId;
 use tokio::time::{sleep, timeout};
 
 use crate::Node;
+use crate::relay::deputies;
 
 /// How many share the merging of a long answer's pages.
 const PAGE_RELAYS: usize = 8;
@@ -66,7 +68,8 @@ pub(crate) fn spares(node: &Node, view: &View, cell: CellId, relays: &[PeerId]) 
 pub(crate) async fn keep_connected(node: Arc<Node>) {
     loop {
         let (view, me) = (node.catalog.placed().await, node.net.me());
-        if view.cells().len() == 1 || view.feeders(view.cell()).contains(&me) {
+        let is_deputy = || deputies(&view, &node.catalog.voters()).contains(&me);
+        if view.cells().len() == 1 || view.feeders(view.cell()).contains(&me) || is_deputy() {
             for peer in view.peers_of(view.cell()).filter(|peer| peer.up) {
                 node.net.connect(peer.id);
                 _ = timeout(node.net.timeout(), node.net.answered(peer.id)).await;

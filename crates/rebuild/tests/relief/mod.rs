@@ -70,7 +70,7 @@ async fn only_parity_slots_relieve_each_other_and_a_stale_reply_is_not_used() {
 
     for &helper in &parity[1..] {
         let stale = call(parity[0], helper).await;
-        assert!(stale.0.len() > 30_000 && rig.member(helper).reader.stash_bytes() == 0);
+        assert!(stale.0.len() > 30_000);
         rig.member(helper).net.serve(move |_, RawRelieve(_)| std::future::ready(stale.clone()));
     }
     let questions = burst(&mut rig).await;

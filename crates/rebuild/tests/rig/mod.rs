@@ -11,7 +11,7 @@ use layout::*;
 use net::identity::Authority;
 use net::{Net, PeerId};
 use pack::Selection;
-use shardcount_rebuild::{Fetching, ReadError, Reader, Scan, SliceData};
+use shardcount_rebuild::{Fetching, Mirroring, ReadError, Reader, Scan, SliceData};
 use store::{Staged, Store};
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
@@ -32,7 +32,7 @@ pub struct Rig {
     pub scan: Scan,
     /// Each note that is appended is padded to so many bytes.
     pub note_bytes: usize,
-    _dir: tempfile::TempDir,
+    dir: tempfile::TempDir,
 }
 
 fn own_thread() -> (Handle, oneshot::Sender<()>) {
@@ -45,6 +45,10 @@ fn own_thread() -> (Handle, oneshot::Sender<()>) {
 impl Rig {
     /// A table with these of the columns `at`, `size`, `note` and `wide`, each in a family of its own.
     pub async fn start(columns: &[&str]) -> Rig {
+        Rig::with_mirrors(columns, 0).await
+    }
+
+    pub async fn with_mirrors(columns: &[&str], copies: usize) -> Rig {
         const PEERS: u32 = 16;
         let (dir, authority) = (tempfile::tempdir().unwrap(), Authority::generate().unwrap());
         let mut parts = Vec::new();
@@ -53,6 +57,7 @@ impl Rig {
             let credentials = Some(authority.issue(id).unwrap());
             let config = net::Config { id, listen: "127.0.0.1:0".into(), advertise: None, credentials };
             let net = runtime.spawn(Net::start(config, host.clone())).await.unwrap().unwrap();
+            net.run_as(format::Program { newest: format::V4, oldest: format::V3, release: [0; 3] }, None);
             parts.push((host, net, runtime, alive));
         }
         let seeds: Vec<_> = parts.iter().map(|part| (part.1.me(), part.1.address().to_owned())).collect();
@@ -61,6 +66,8 @@ impl Rig {
             seeds.iter().for_each(|(peer, address)| net.learn(*peer, address));
             let settings = Settings { expected_peers: PEERS, stripe_rows: u64::MAX, ..Settings::default() };
             let config = catalog::Config {
+                last_term_of_copy: None,
+                vote_turn: Duration::ZERO,
                 domain: net.me().to_string(),
                 cell: None,
                 zone: None,
@@ -71,7 +78,13 @@ impl Rig {
             let catalog =
                 runtime.spawn(Catalog::start(config, host.clone(), net.clone())).await.unwrap().unwrap();
             let store = runtime.spawn(Store::open(host.clone())).await.unwrap().unwrap();
-            let reader = Reader::start(host, net.clone(), catalog.clone(), store.clone(), 64 << 20);
+            let reader = Reader::start(
+                host,
+                net.clone(),
+                catalog.clone(),
+                store.clone(),
+                Mirroring { copies, days: 35, mib_s: 100 },
+            );
             nodes.push(Node { net, store, reader, catalog, runtime, _alive });
         }
         let catalog = &nodes[0].catalog;
@@ -96,7 +109,7 @@ impl Rig {
             snapshot,
             altered: table.schema.altered(),
         };
-        Rig { nodes, table, scan, note_bytes: 0, _dir: dir }
+        Rig { nodes, table, scan, note_bytes: 0, dir }
     }
 
     /// From now on a ping may take two seconds, as in a crowded cell. Otherwise a sound member that waits 20 ms for a core is
@@ -118,6 +131,10 @@ impl Rig {
 
     pub fn member(&self, slot: Slot) -> &Node {
         &self.nodes[self.scan.member(slot).0 as usize]
+    }
+
+    pub fn dir_of(&self, node: &Node) -> std::path::PathBuf {
+        self.dir.path().join(node.net.me().to_string())
     }
 
     pub fn outsiders(&self) -> impl Iterator<Item = &Node> {
@@ -249,7 +266,7 @@ pub struct Question {
 
 impl Question {
     pub fn fetching(&self) -> Fetching {
-        Fetching { avoid: self.avoid, claim: None, most_bytes: usize::MAX }
+        Fetching { avoid: self.avoid, claim: None, most_bytes: usize::MAX, uses_mirrors: true }
     }
 
     /// Also says how many bytes the asker's own calls moved.

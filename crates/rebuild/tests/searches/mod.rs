@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use layout::{Slice, Slot, SlotSet};
 use pack::Selection;
+use shardcount_rebuild::Fetching;
 
 use crate::rig::{Node, Question, Rig};
 
@@ -27,7 +28,17 @@ async fn sift(question: &Question, node: &Node, sought: i64, avoid: &[Slot]) -> 
     let Question { scan, slice, column, .. } = question;
     let (mut rows, avoid) = (question.rows.clone(), SlotSet::from_iter(avoid.iter().copied()));
     let sift = async {
-        node.reader.sift(scan, *slice, *column, &[layout::low_limb(sought)], &mut rows, avoid).await.unwrap();
+        node.reader
+            .sift(
+                scan,
+                *slice,
+                *column,
+                &[layout::low_limb(sought)],
+                &mut rows,
+                Fetching { avoid, ..question.fetching() },
+            )
+            .await
+            .unwrap();
         node.net.with_ledger(|ledger| ledger.called)
     };
     let bytes = host::Account::of_root(QUERIES.fetch_add(1, Relaxed)).scope(sift).await;
@@ -90,35 +101,6 @@ async fn only_a_parity_slot_sifts_and_only_for_a_holder_that_is_out() {
         let avoid = if question.parity.contains(&slot) { Vec::new() } else { vec![question.holder] };
         let left = sift(&question, rig.member(slot), present(&question), &avoid).await;
         assert_eq!(left, (question.rows.clone(), 0));
-    }
-}
-
-#[tokio::test]
-async fn a_stand_in_skips_the_stripes_that_their_holder_has_learnt_to_skip() {
-    let mut rig = loaded().await;
-    rig.scan.stripes.truncate(1);
-    let question = rig.question("size", Slice(3), 1).await;
-    let stand_in = rig.member(question.parity[shardcount_rebuild::stand_in_of(rig.scan.stripes[0].id)]);
-    let absent = Vec::from_iter((1..=40).map(|number| number << 20));
-    let (data, _) = question.ask(rig.member(question.holder)).await.unwrap();
-    for &value in &absent {
-        data.retain_between(0, question.column, value, value, &mut question.rows[0].clone()).unwrap();
-    }
-    let skipped = async || {
-        let mut skipped = 0;
-        for &value in &absent {
-            skipped += usize::from(count(&sift(&question, stand_in, value, &[question.holder]).await.0) == 0);
-        }
-        skipped
-    };
-    let arrives = async {
-        while skipped().await < absent.len() * 3 / 4 {
-            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
-        }
-    };
-    tokio::time::timeout(std::time::Duration::from_secs(60), arrives).await.expect("the filter is sent");
-    for &value in question.truth[0].words().iter().step_by(100) {
-        sift(&question, stand_in, value, &[question.holder]).await;
     }
 }
 

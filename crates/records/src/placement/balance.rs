@@ -126,7 +126,7 @@ impl View {
             (loads.is_in_use(to) || is_beside(from, to)) && excesses[&to.id] <= excesses[&from.id]
         });
         let mut unmoved = BTreeMap::new();
-        while moves.len() < MOST_MOVES {
+        while moves.len() < MOST_MOVES.min(self.moves_in_a_round()) {
             let gains =
                 pairs.iter().enumerate().filter_map(|(pair, (from, to))| Some((loads.gain(from, to)?, pair)));
             let Some(((_, gap), pair)) = gains.max() else { break };

@@ -115,6 +115,20 @@ impl Loads {
         Loads { grain: (self.largest_stripe / lots).max(1), ..self }
     }
 
+    /// Leaves out the stripes that are filling. Otherwise their own weight would drive writers to another home, and
+    /// leave them part full.
+    pub fn without_open_stripes(mut self, view: &View) -> Loads {
+        for stripe in view.open_stripes() {
+            let home = view.holdings.groups[&stripe.moving_to.unwrap_or(stripe.group)].home();
+            let (size, members) = (view.size(stripe), view.homes().filter(|it| it.id == home));
+            self.homes.entry(home).and_modify(|load| *load -= size);
+            for &peer in members.flat_map(|home| &home.members) {
+                self.peers.entry(peer).and_modify(|load| *load -= size);
+            }
+        }
+        self
+    }
+
     /// Of the whole cell.
     pub fn rows(&self) -> u64 {
         self.rows

@@ -5,6 +5,7 @@
 //! decision costs only time: `state` refuses any that would be unsafe.
 
 mod balance;
+mod budget;
 mod cells;
 mod domains;
 mod last_resort;
@@ -16,9 +17,10 @@ mod zones;
 use layout::{GroupId, Slot};
 use net::PeerId;
 
+pub(crate) use self::budget::{BEGUN_IN_A_ROUND, MOST_MOVING};
 use self::domains::Excess;
 pub use self::loads::Loads;
-use crate::{Cohort, Command, Group, Members, Purpose, Settings, Stripe, Target, View};
+use crate::{Command, Group, Members, Purpose, Settings, Stripe, Target, View};
 
 impl View {
     /// The next change to the cell's homes, if any is due. Propose it, and ask the view that follows.
@@ -55,22 +57,8 @@ impl View {
     /// Sends the stripe to a group with as few of `without` as may be, its home if it can, or ends its move. With
     /// nobody to leave out, this folds a detour. `None` if it is where it should be, or on its way there.
     pub fn relocate(&self, stripe: &Stripe, without: &[PeerId]) -> Option<Command> {
-        self.redirect(stripe, self.destination(stripe, without))
-    }
-
-    /// The same for all of a cohort, which share one destination.
-    pub fn relocate_all<'a>(
-        &'a self,
-        cohort: Cohort<'a>,
-        without: &[PeerId],
-    ) -> impl Iterator<Item = Command> + use<'a> {
-        let to = self.destination(&cohort.sample(), without);
-        let stays = cohort.moving_to.is_none() && to == Target::Existing(cohort.group);
-        (!stays)
-            .then(|| cohort.stripes())
-            .into_iter()
-            .flatten()
-            .filter_map(move |stripe| self.redirect(&stripe, to))
+        let to = self.destination(stripe, without);
+        self.needs_redirecting(stripe, to).then(|| stripe.move_to(to))
     }
 
     fn destination(&self, stripe: &Stripe, without: &[PeerId]) -> Target {
@@ -83,9 +71,8 @@ impl View {
         }
     }
 
-    fn redirect(&self, stripe: &Stripe, to: Target) -> Option<Command> {
-        let heading = Target::Existing(stripe.moving_to.unwrap_or(stripe.group));
-        (to != heading || self.has_arrived(stripe)).then(|| stripe.move_to(to))
+    fn needs_redirecting(&self, stripe: &Stripe, to: Target) -> bool {
+        to != Target::Existing(stripe.moving_to.unwrap_or(stripe.group)) || self.has_arrived(stripe)
     }
 
     fn form(&self, members: Members, purpose: Purpose) -> Command {

@@ -3,45 +3,23 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use layout::{Entry, GroupId, Snapshot, StripeId, Summary, Table, TableId, Type};
+use layout::{Entry, GroupId, Snapshot, StripeId, Table, TableId, Type};
 use net::PeerId;
 
-use super::producers::Producer;
+use super::producers::{Producer, reply_again};
 use super::{Decision, State};
 use crate::change::{CellChange, CommonChange};
 use crate::command::Verdict;
 use crate::lookups::{Contents, MAX_LOOKUP_ROWS, lookup_limit, lookup_width};
-use crate::{Author, Behind, CellId, Commit, Generation, Outcome, Refusal, Role, Stripe, StripeRef};
+use crate::stripes::limits::Capacity;
+use crate::{Author, Behind, CellId, Commit, Generation, Outcome, Pieces, Refusal, Role, Stripe, StripeRef};
 
-/// Every peer of a cell keeps an open stripe's entries, so tiny appends close it early.
-const MOST_APPENDS: u32 = 4096;
-/// Repair and stand-ins send a lane whole, so long strings close a stripe early: at 7 MiB of them in a slice.
-/// An append that is heavier by itself is a stripe by itself.
-pub(super) const MOST_WEIGHT: u64 = 1 << 17;
-/// Sealing and repair hold a whole fragment several times over, so a wide table's stripes close early too: at so many
-/// lines times columns, which is 8 MiB of doubles.
-const MOST_SYMBOLS: u64 = 1 << 20;
 /// So few producers fit into what a full disk leaves for the catalog, also if all voters share it.
 const FEW_PRODUCERS_BYTES: u64 = 256 << 10;
 
-fn symbols(summary: &Summary, columns: usize) -> u64 {
-    // There are no more lines than either.
-    summary.weight.min(summary.rows) * columns as u64
-}
-
-/// Whether an append must begin another stripe.
-pub(super) fn would_overflow(stripe: &Summary, append: &Summary, columns: usize) -> bool {
-    stripe.weight + append.weight > MOST_WEIGHT
-        || symbols(stripe, columns) + symbols(append, columns) > MOST_SYMBOLS
-}
-
 impl State {
-    /// Whether a stripe takes no more appends.
-    pub(super) fn is_full(&self, stripe: &Summary, appends: u32, columns: usize) -> bool {
-        stripe.rows >= self.settings.stripe_rows
-            || stripe.weight >= MOST_WEIGHT
-            || symbols(stripe, columns) >= MOST_SYMBOLS
-            || appends >= MOST_APPENDS
+    pub(super) fn capacity(&self, columns: usize) -> Capacity {
+        Capacity { settings: self.settings, floor: self.common.gate.floor, columns }
     }
 
     pub(super) fn stripe(&self, id: StripeId) -> Result<StripeRef<'_>, Refusal> {
@@ -69,11 +47,10 @@ impl State {
         let unsealed = suspects().filter_map(|stripe| stripe.entries.as_ref());
         let mut entries = unsealed.flat_map(|entries| entries.no_older_than(commit.born));
         match entries.find(|entry| entry.append == commit.append) {
-            Some(Entry { snapshot, .. }) => Some(Some(Outcome::Committed {
-                snapshot,
-                rows: commit.summary.rows,
-                behind: self.behind(commit, snapshot),
-            })),
+            Some(Entry { snapshot, .. }) => {
+                let (rows, behind) = (commit.summary.rows, self.behind(commit, snapshot));
+                Some(Some(reply_again(snapshot, rows, behind, self.pieces_of(commit))))
+            }
             None => {
                 (commit.born < self.newest_deleted || suspects().any(|it| it.is_sealed())).then_some(None)
             }
@@ -110,9 +87,7 @@ impl State {
                     let latest = known.sequence;
                     if known.has_appended() && latest >= *sequence {
                         let is_retry = latest == *sequence && known.has_rows_of(&commit);
-                        return is_retry
-                            .then(|| self.reply_again(known, group))
-                            .ok_or(Refusal::StaleSequence { latest });
+                        return is_retry.then(|| known.reply()).ok_or(Refusal::StaleSequence { latest });
                     }
                     if generation.unwrap_or_default().number < known.fenced().generation.number {
                         return Err(Refusal::StaleGeneration);
@@ -137,8 +112,10 @@ impl State {
             self.check_count(&commit, counted_by)?;
             self.vet_append(&commit)?;
             self.grow_lookup(table, rows, lookup_bytes, lookup_limit(commit.request.is_none()))?;
+            let capacity = self.capacity(columns);
             if let Some(&filling) = self.filling.get(&(group, table, outlasts))
-                && would_overflow(&self.stripe(filling)?.summary, &summary, columns)
+                && let Stripe { summary: so_far, appends, .. } = *self.stripe(filling)?
+                && capacity.would_overflow(&so_far, appends, &summary)
             {
                 self.close_stripe(filling)?;
             }
@@ -153,27 +130,23 @@ impl State {
             let entry = Entry { append, snapshot };
             self.change_cell(cell, CellChange::Appended { stripe, table, group, entry, summary });
             let grown = self.stripe(stripe)?;
-            if self.is_full(&grown.summary, grown.appends, columns) {
+            if capacity.is_full(&grown.summary, grown.appends) {
                 self.close_stripe(stripe)?;
             }
         }
         if let Some((name, sequence)) = producer {
             let (sequence, body) = (*sequence, commit.request.and_then(|request| request.body));
-            let generation = generation.map(Arc::new);
-            let latest = Producer { sequence, snapshot, rows, author, digest, body, behind, generation };
+            let (generation, pieces) = (generation.map(Arc::new), self.pieces_of(&commit));
+            let latest =
+                Producer { sequence, snapshot, rows, author, digest, body, behind, generation, pieces };
             self.producers.record(table, name, latest);
         }
         Ok(Outcome::Committed { snapshot, rows, behind })
     }
 
-    /// A writer takes a reply with its own entry's snapshot for a receipt of its pieces.
-    fn reply_again(&self, known: &Producer, group: GroupId) -> Outcome {
-        let has_pieces = self.common.gate.floor >= format::V4 && self.group(group).is_ok();
-        if has_pieces && known.snapshot == self.snapshot {
-            Outcome::CommittedAlongside { rows: known.rows, behind: known.behind }
-        } else {
-            known.reply()
-        }
+    /// The writer of a retry needs them for its receipts.
+    fn pieces_of(&self, &Commit { group, append, summary, .. }: &Commit) -> Option<Pieces> {
+        (summary.rows > 0 && self.common.gate.floor >= format::V4).then_some(Pieces { group, append })
     }
 
     /// Whether the author's token is valid, and there is room for its new producer, which brings so many rows.

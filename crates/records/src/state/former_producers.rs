@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use super::producers::bytes_of;
 use super::{Decision, State};
-use crate::{Commit, Outcome, Refusal};
+use crate::{Commit, Note, Outcome, Refusal};
 
 /// The names of a table and of a producer.
 pub(super) type Names = (Arc<str>, Arc<str>);
@@ -23,6 +23,8 @@ pub(super) type Names = (Arc<str>, Arc<str>);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Highest {
     sequence: u64,
+    /// Of the append that had it.
+    note: Note,
     /// The last drop of a table that had the producer.
     dropped: Snapshot,
     /// Until such a table is purged, the producer's own record is counted in its place.
@@ -55,6 +57,7 @@ impl FormerProducers {
         let old = self.notes.get(&names).copied().unwrap_or_default();
         let merged = Highest {
             sequence: old.sequence.max(new.sequence),
+            note: if new.sequence >= old.sequence { new.note } else { old.note },
             dropped: old.dropped.max(new.dropped),
             takes_room: old.takes_room || new.takes_room,
         };
@@ -86,8 +89,9 @@ impl State {
     pub(super) fn note_former_producers(&mut self, table: &Table) {
         let name = Arc::<str>::from(table.name.as_str());
         for (producer, last) in self.producers.of(table.id) {
-            let note = Highest { sequence: last.sequence, dropped: self.snapshot, takes_room: false };
-            self.former_producers.add((name.clone(), producer.clone()), note);
+            let (sequence, note) = (last.sequence, last.fenced().generation.note);
+            let highest = Highest { sequence, note, dropped: self.snapshot, takes_room: false };
+            self.former_producers.add((name.clone(), producer.clone()), highest);
         }
     }
 
@@ -106,7 +110,8 @@ impl State {
     pub(super) fn adopt_last_appends(&mut self) {
         if self.common.gate.floor >= format::V4 {
             for (names, sequence, dropped) in std::mem::take(&mut self.last_appends).into_sequences() {
-                self.former_producers.add(names, Highest { sequence, dropped, takes_room: true });
+                let highest = Highest { sequence, note: Note::default(), dropped, takes_room: true };
+                self.former_producers.add(names, highest);
             }
         }
     }
@@ -117,8 +122,8 @@ impl State {
             return Ok(());
         };
         match self.former_producers.get(&self.common.tables[&commit.table].name, producer) {
-            Some(Highest { sequence: latest, .. }) if *sequence <= latest => {
-                Err(Refusal::SequenceOfDroppedTable { latest })
+            Some(Highest { sequence: latest, note, .. }) if *sequence <= latest => {
+                Err(Refusal::SequenceOfDroppedTable { latest, note })
             }
             _ => Ok(()),
         }

@@ -68,6 +68,7 @@ impl State {
         }
         if floor < format::V4 && gate.floor >= format::V4 {
             self.producers.mark_changeovers();
+            self.adopt_former_views();
         }
         if floor < format::V3 {
             self.common.tables.clone().keys().for_each(|&table| self.mark_forgetting(table));

@@ -108,6 +108,7 @@ impl State {
                 .map(|rows| rows.at)
                 .max(),
             Purged::Unsalvaged => Some(common.salvage.as_ref()?.since),
+            Purged::Texts => None,
             Purged::All => self
                 .parts_of_trash(self.snapshot)
                 .into_iter()

@@ -15,6 +15,7 @@ mod groups;
 mod last_appends;
 mod late;
 mod leaps;
+mod moves;
 mod order;
 mod parts;
 mod producers;
@@ -28,6 +29,7 @@ mod salvage;
 mod sql_views;
 #[cfg(test)]
 mod tests;
+mod texts;
 mod trash;
 mod unfinished;
 mod upgrade;
@@ -98,6 +100,9 @@ pub struct State {
     /// They are stored only as [`Part`]s.
     #[serde(skip)]
     former_producers: former_producers::FormerProducers,
+    /// Likewise.
+    #[serde(skip)]
+    texts: crate::Texts,
     /// The changes that [`State::take_changes`] has yet to hand out.
     #[serde(skip)]
     changes: Vec<Change>,
@@ -129,7 +134,7 @@ impl State {
         let folded: usize = self.holdings.values().map(|holdings| holdings.folded.bytes()).sum();
         // Their room counts neither the gaps in their map nor their names' rounding.
         let producers = self.producer_bytes() / 4 * 5;
-        folded + stripes * STRIPE + entries * ENTRY + records * RECORD + producers
+        folded + stripes * STRIPE + entries * ENTRY + records * RECORD + producers + self.texts.bytes()
     }
 
     pub fn producer_bytes(&self) -> usize {
@@ -179,6 +184,9 @@ impl State {
                 | Command::SetRetention { .. }
                 | Command::CreateView { .. }
                 | Command::DropView { .. }
+                | Command::DiscardView { .. }
+                | Command::OverwriteView(_)
+                | Command::RetireRollup { .. }
                 | Command::ForgetProducers { .. }
                 | Command::SetDraining { .. }
                 | Command::SetZones(_)
@@ -234,7 +242,10 @@ impl State {
             }
             Command::BeginDraft { table } => self.begin_draft(table),
             Command::Replace { table, draft, rows } => self.replace(table, draft, rows),
-            Command::DropTable { table, cascade, to_trash } => self.drop_table(table, cascade, to_trash),
+            Command::DropTable { table, cascade, to_trash: true } => {
+                self.keeping_views(|state| state.drop_table(table, cascade, true))
+            }
+            Command::DropTable { table, cascade, to_trash: false } => self.drop_table(table, cascade, false),
             Command::Discard { table, cascade } => self.discard(table, cascade),
             Command::Undrop { table, name } => self.undrop(table, name, born),
             Command::Purge { what, seen } => self.purge(what, seen),
@@ -243,14 +254,20 @@ impl State {
             Command::NoteForgotten => self.note_forgotten(),
             Command::Tick(tick) => self.tick(tick),
             Command::ResumeExpiry => self.resume_expiry(born),
-            Command::CreateView { view, or_replace } => self.create_view(*view, or_replace),
-            Command::DropView { view, cascade } => self.drop_view(view, cascade),
+            Command::CreateView { view, or_replace } => {
+                self.keeping_views(|state| state.create_view(*view, or_replace))
+            }
+            Command::OverwriteView(view) => self.create_view(*view, true),
+            Command::DropView { view, cascade } => self.keeping_views(|state| state.drop_view(view, cascade)),
+            Command::DiscardView { view, cascade } => self.drop_view(view, cascade),
             Command::AdmitLabels { table, column, labels } => self.admit_labels(table, column, labels),
             Command::CreateRollup { table, name, definition, .. } => {
                 self.create_rollup(table, name, definition)
             }
             Command::DropRollup { rollup } => self.drop_rollups(|other| other.id == rollup),
+            Command::RetireRollup { rollup, statement } => self.retire_rollup(rollup, statement),
             Command::AbandonRollup { rollup, why } => self.abandon_rollup(rollup, why),
+            Command::PassOver { rollup, stripe, why } => self.pass_over_stripe(rollup, stripe, why),
             Command::Rechain(change) => self.rechain(change),
             Command::SetRetention { table, period, restores } => self.set_retention(table, period, restores),
             Command::Expire { table, period, horizon, seen } => self.expire(table, period, horizon, seen),
@@ -311,6 +328,8 @@ impl State {
             Command::FormGroup { members, purpose, newest } => self.form_group(members, purpose, newest),
             Command::CloseGroup { group } => self.close_detour(group),
             Command::Move { stripe, moves, to } => self.start_move(stripe, moves, to),
+            Command::MoveMany { stripes, to } => self.start_moves(stripes, to),
+            Command::HoldsMany { peer, stripes } => self.holds_many(peer, stripes),
             Command::LimitProducers { .. } => Ok(Outcome::Done),
             Command::Widen(names) => self.widen(names),
             Command::Fold { table, stripes, in_a_volume } => self.fold(table, stripes, in_a_volume),

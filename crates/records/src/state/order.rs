@@ -85,7 +85,9 @@ impl State {
             Command::SetRetention { table, .. }
             | Command::AddColumn { table, .. }
             | Command::CreateRollup { table, .. } => is_later(table),
-            Command::CreateView { view, .. } => view.reads.iter().any(|(table, _)| is_later(table)),
+            Command::CreateView { view, .. } | Command::OverwriteView(view) => {
+                view.reads.iter().any(|(table, _)| is_later(table))
+            }
             _ => false,
         }
     }
@@ -94,6 +96,7 @@ impl State {
     fn drops_later_work(&self, command: &Command, born: Snapshot) -> bool {
         let (Command::DropTable { table: id, .. }
         | Command::Discard { table: id, .. }
+        | Command::DiscardView { view: id, .. }
         | Command::DropView { view: id, .. }) = *command
         else {
             return false;
@@ -112,15 +115,16 @@ impl State {
             Command::SetRetention { table, .. }
             | Command::AddColumn { table, .. }
             | Command::CreateRollup { table, is_default: false, .. } => vec![Subject::Parts(*table)],
-            Command::DropRollup { rollup } => {
+            Command::RetireRollup { rollup, .. } | Command::DropRollup { rollup } => {
                 Vec::from_iter(rollups.get(rollup).map(|it| Subject::Parts(it.table)))
             }
-            Command::CreateView { view, .. } => {
+            Command::OverwriteView(view) | Command::CreateView { view, .. } => {
                 let former = views.values().filter(|it| it.name == view.name);
                 former.flat_map(|it| of_view(it)).chain(of_view(view)).collect()
             }
             Command::DropTable { table: id, cascade, .. }
             | Command::Discard { table: id, cascade }
+            | Command::DiscardView { view: id, cascade }
             | Command::DropView { view: id, cascade } => {
                 let cascaded = self.dependents(*id).into_iter().filter(|_| *cascade);
                 cascaded.chain([*id]).filter_map(|id| views.get(&id)).flat_map(|it| of_view(it)).collect()
@@ -150,13 +154,19 @@ impl State {
             }
             Command::BeginDraft { table } => Subject::Name(crate::draft_name(*table)),
             Command::Replace { table, .. } => Subject::Name(common.tables.get(table)?.name.clone()),
-            Command::CreateView { view, .. } => Subject::Name(view.name.clone()),
-            Command::DropView { view, .. } => Subject::Name(common.sql_views.get(view)?.name.clone()),
+            Command::OverwriteView(view) | Command::CreateView { view, .. } => {
+                Subject::Name(view.name.clone())
+            }
+            Command::DiscardView { view, .. } | Command::DropView { view, .. } => {
+                Subject::Name(common.sql_views.get(view)?.name.clone())
+            }
             Command::SetRetention { table, .. } => Subject::Retention(*table),
             Command::CreateRollup { name, .. } | Command::NoSuchRollup { name } => {
                 Subject::Rollup(name.clone())
             }
-            Command::DropRollup { rollup } => Subject::Rollup(common.rollups.get(rollup)?.name.clone()),
+            Command::RetireRollup { rollup, .. } | Command::DropRollup { rollup } => {
+                Subject::Rollup(common.rollups.get(rollup)?.name.clone())
+            }
             Command::Access(AccessChange::Grant { name, .. } | AccessChange::RevokeToken { name }) => {
                 Subject::Token(name.clone())
             }

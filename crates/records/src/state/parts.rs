@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use super::State;
 use super::former_producers::{Highest, Names};
 use super::producers::Producer;
-use crate::CellId;
+use crate::texts::{Page, PageId};
 use crate::view::Holdings;
+use crate::{CellId, Pieces};
 
 const PRODUCERS_IN_A_PART: usize = 4096;
 
@@ -22,6 +23,19 @@ enum Contents {
     Producers(TableId, Vec<(Arc<str>, Producer)>),
     /// Only a floor of 4 or more has any.
     FormerProducers(Vec<(Names, Highest)>),
+    /// Likewise.
+    Texts(Vec<(PageId, Arc<Page>)>),
+    ProducersWithPieces(TableId, Vec<(Arc<str>, Producer, Option<Pieces>)>),
+}
+
+impl Contents {
+    fn of_producers(table: TableId, producers: Vec<(Arc<str>, Producer)>) -> Contents {
+        if producers.iter().all(|(_, producer)| producer.pieces.is_none()) {
+            return Contents::Producers(table, producers);
+        }
+        let with_pieces = |(name, producer @ Producer { pieces, .. })| (name, producer, pieces);
+        Contents::ProducersWithPieces(table, producers.into_iter().map(with_pieces).collect())
+    }
 }
 
 fn in_parts<T>(mut records: impl Iterator<Item = T>) -> impl Iterator<Item = Vec<T>> {
@@ -35,10 +49,11 @@ impl State {
         let cells = std::mem::take(&mut self.holdings).into_iter();
         let cells = cells.map(|(cell, holdings)| Contents::Cell(cell, Box::new(holdings)));
         let producers = self.producers.take_names().into_iter().flat_map(|(table, producers)| {
-            in_parts(producers.into_iter()).map(move |part| Contents::Producers(table, part))
+            in_parts(producers.into_iter()).map(move |part| Contents::of_producers(table, part))
         });
         let former = in_parts(std::mem::take(&mut self.former_producers).into_notes());
-        (self, cells.chain(producers).chain(former.map(Contents::FormerProducers)).map(Part))
+        let texts = std::mem::take(&mut self.texts).into_parts().map(Contents::Texts);
+        (self, cells.chain(producers).chain(former.map(Contents::FormerProducers)).chain(texts).map(Part))
     }
 
     /// It shares memory with a state that is `like` this, as far as their records are the same.
@@ -53,6 +68,14 @@ impl State {
             }
             Contents::Producers(table, producers) => {
                 self.producers.put_names(table, producers, like.map(|like| &like.producers));
+            }
+            Contents::Texts(pages) => self.texts.put_back(pages, like.map(|like| &like.texts)),
+            Contents::ProducersWithPieces(table, producers) => {
+                let whole = |(name, producer, pieces)| (name, Producer { pieces, ..producer });
+                self.put_back(
+                    Part(Contents::Producers(table, producers.into_iter().map(whole).collect())),
+                    like,
+                );
             }
             Contents::FormerProducers(notes) => {
                 notes.into_iter().for_each(|(names, note)| self.former_producers.add(names, note));

@@ -15,7 +15,7 @@ use imbl::OrdMap;
 use layout::{Snapshot, TableId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Author, Behind, Commit, Fenced, Generation, Outcome, changeover};
+use crate::{Author, Behind, Commit, Fenced, Generation, Outcome, Pieces, changeover};
 
 /// About what a producer takes in memory, besides its name.
 const RECORD_BYTES: u64 = 128;
@@ -38,12 +38,15 @@ pub(super) struct Producer {
     pub behind: Option<Behind>,
     #[serde(default)]
     pub generation: Option<Arc<Generation>>,
+    /// From version 4, if the append had rows. It is stored only in a [`super::Part`].
+    #[serde(skip)]
+    pub pieces: Option<Pieces>,
 }
 
 impl Producer {
     pub fn without_appends(author: Author) -> Producer {
         let (sequence, snapshot, rows, digest, body, behind, generation) = Default::default();
-        Producer { sequence, snapshot, rows, author, digest, body, behind, generation }
+        Producer { sequence, snapshot, rows, author, digest, body, behind, generation, pieces: None }
     }
 
     pub fn has_appended(&self) -> bool {
@@ -84,7 +87,19 @@ impl Producer {
     }
 
     pub fn reply(&self) -> Outcome {
-        Outcome::Committed { snapshot: self.snapshot, rows: self.rows, behind: self.behind }
+        reply_again(self.snapshot, self.rows, self.behind, self.pieces)
+    }
+}
+
+pub(super) fn reply_again(
+    snapshot: Snapshot,
+    rows: u64,
+    behind: Option<Behind>,
+    pieces: Option<Pieces>,
+) -> Outcome {
+    match pieces {
+        Some(by) => Outcome::CommittedBefore { snapshot, rows, behind, by },
+        None => Outcome::Committed { snapshot, rows, behind },
     }
 }
 

@@ -153,11 +153,11 @@ impl State {
     }
 
     fn join_appends(&mut self, cell: CellId, columns: usize, appends: Vec<(AppendId, Summary)>) -> Vec<Rows> {
-        let mut stripes: Vec<Rows> = Vec::new();
+        let (mut stripes, capacity) = (Vec::<Rows>::new(), self.capacity(columns));
         for (append, summary) in appends {
             let takes_it = |last: &mut Rows| {
-                !self.is_full(&last.summary, last.name.appends, columns)
-                    && !super::appends::would_overflow(&last.summary, &summary, columns)
+                !capacity.is_full(&last.summary, last.name.appends)
+                    && !capacity.would_overflow(&last.summary, last.name.appends, &summary)
             };
             let mut rows = stripes.pop_if(takes_it).unwrap_or_else(|| {
                 let name = StripeName { id: self.next_stripe(cell), appends: 0, digest: Digest::EMPTY };

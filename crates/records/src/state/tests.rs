@@ -9,6 +9,7 @@ use crate::{Commit, Group, Stripe, Target, seats};
 
 mod balance;
 mod batches;
+mod budget;
 mod churn;
 mod domains;
 mod forks;
@@ -16,9 +17,11 @@ mod gate;
 mod late;
 mod log;
 mod order;
+mod passed_over;
 mod producers;
 mod retention;
 mod salvage;
+mod texts;
 mod trash;
 mod undated;
 mod volumes;
@@ -222,7 +225,7 @@ fn a_fleet_is_dealt_into_even_cells_and_groups_across_machines() {
 
 #[test]
 fn long_strings_close_a_stripe_before_its_lanes_outgrow_a_message() {
-    let (mut script, third) = (Script::small(14), appends::MOST_WEIGHT / 3);
+    let (mut script, third) = (Script::small(14), crate::stripes::limits::USUAL.weight / 3);
     for weight in [third, third, third, third, 9 * third, 1] {
         let Command::Commit(mut commit) = script.commit(script.home().id, 1, None) else { panic!() };
         commit.summary.weight = weight;

@@ -122,6 +122,7 @@ impl State {
                     self.free_unsalvaged();
                 }
             }
+            Purged::Texts => self.texts.purge(seen),
             Purged::All => {
                 for part in self.parts_of_trash(seen) {
                     self.purge(part, seen)?;
@@ -136,7 +137,7 @@ impl State {
         let tables = self.common.trash().filter(|trashed| trashed.at <= seen);
         let tables = tables.map(|trashed| Purged::Table(trashed.table.id));
         let expired = self.common.retentions.keys().copied().map(Purged::Expired);
-        Vec::from_iter(tables.chain(expired).chain([Purged::Unsalvaged]))
+        Vec::from_iter(tables.chain(expired).chain([Purged::Unsalvaged, Purged::Texts]))
     }
 
     /// What was decided before a recovery may rest on entries that are lost.

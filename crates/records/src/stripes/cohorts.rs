@@ -7,7 +7,7 @@ use net::PeerId;
 use serde::{Deserialize, Serialize};
 
 use super::{Closed, Stripes};
-use crate::volumes::{Folded, Pile, PileId};
+use crate::volumes::{ALL_IDS, Folded, Pile, PileId};
 use crate::{Stripe, StripeRef};
 
 /// Weights are counted to so many bits.
@@ -122,11 +122,11 @@ impl<'a> Cohort<'a> {
         }
     }
 
-    /// Unless they are folded, the one with the latest append comes first. If they are, it reads all their volumes.
+    /// The newest comes first. If they are folded, it reads their volumes.
     pub fn stripes(self) -> impl Iterator<Item = StripeRef<'a>> {
         match self.source {
             Source::Folded(folded, pile, _) => {
-                Either::Left(folded.in_piles(self.table, vec![pile]).map(StripeRef::Folded))
+                Either::Left(folded.newest_first(self.table, ALL_IDS, Some(pile)).map(StripeRef::Folded))
             }
             _ => Either::Right(self.loose().map(StripeRef::Loose)),
         }

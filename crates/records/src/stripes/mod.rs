@@ -7,6 +7,7 @@
 //! They are of the *loose* stripes. A [`View`] adds the folded ones to each answer: see `volumes`.
 
 mod cohorts;
+pub(crate) mod limits;
 #[cfg(test)]
 pub(crate) mod tests;
 mod times;
@@ -141,7 +142,11 @@ impl Stripes {
         self.among(table, ALL_IDS)
     }
 
-    fn among(&self, table: TableId, ids: RangeInclusive<StripeId>) -> impl Iterator<Item = &Stripe> {
+    fn among(
+        &self,
+        table: TableId,
+        ids: RangeInclusive<StripeId>,
+    ) -> impl DoubleEndedIterator<Item = &Stripe> {
         let ids = (!ids.is_empty()).then(|| self.by_table.range((table, *ids.start())..=(table, *ids.end())));
         ids.into_iter().flatten().map(|&(_, id)| &self[id])
     }
@@ -156,6 +161,10 @@ impl Stripes {
 
     pub fn unsealed(&self) -> impl ExactSizeIterator<Item = &Stripe> {
         self.unsealed.iter().map(|&id| &self[id])
+    }
+
+    pub fn count_moving(&self) -> usize {
+        self.moving.len()
     }
 
     /// Whether any is in the group, or is moving to it.
@@ -216,6 +225,20 @@ impl View {
         ids: RangeInclusive<StripeId>,
     ) -> impl Iterator<Item = StripeRef<'_>> {
         by_id(self.holdings.stripes.among(table, ids.clone()), self.holdings.folded.among(table, ids))
+    }
+
+    /// By falling id.
+    pub fn newest_among(
+        &self,
+        table: TableId,
+        ids: RangeInclusive<StripeId>,
+    ) -> impl Iterator<Item = StripeRef<'_>> {
+        let loose = self.holdings.stripes.among(table, ids.clone()).rev().map(StripeRef::Loose);
+        self.holdings
+            .folded
+            .newest_first(table, ids, None)
+            .map(StripeRef::Folded)
+            .merge_by(loose, |a, b| a.id > b.id)
     }
 
     pub fn count_among(&self, table: TableId, ids: RangeInclusive<StripeId>) -> usize {

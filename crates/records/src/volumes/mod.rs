@@ -178,7 +178,7 @@ impl Folded {
         &self,
         table: TableId,
         ids: &RangeInclusive<StripeId>,
-    ) -> impl Iterator<Item = &Volume> + use<'_> {
+    ) -> impl DoubleEndedIterator<Item = &Volume> + use<'_> {
         let first = self.volume_for(table, *ids.start()).map_or(*ids.start(), |(key, _)| key);
         let volumes = (!ids.is_empty()).then(|| self.volumes.range((table, first)..=(table, *ids.end())));
         volumes.into_iter().flatten().map(|(_, volume)| &**volume)
@@ -237,6 +237,20 @@ impl Folded {
     ) -> impl Iterator<Item = Stripe> {
         let volumes = self.volumes(table, &ALL_IDS).filter(move |volume| may_have(volume));
         volumes.flat_map(Volume::rows).filter(is_wanted).map(|row| self.stripe(row))
+    }
+
+    /// Those among `ids`, of one pile or of all, by falling id.
+    pub fn newest_first(
+        &self,
+        table: TableId,
+        ids: RangeInclusive<StripeId>,
+        pile: Option<PileId>,
+    ) -> impl Iterator<Item = Stripe> {
+        let has_any = move |it: &&Volume| pile.is_none_or(|pile| it.piles.binary_search(&pile).is_ok());
+        let volumes = self.volumes(table, &ids).rev().filter(has_any);
+        let rows = volumes.flat_map(|volume| Vec::from_iter(volume.rows()).into_iter().rev());
+        let is_wanted = move |row: &Row| ids.contains(&row.id) && pile.is_none_or(|pile| row.pile == pile);
+        rows.filter(is_wanted).map(|row| self.stripe(row))
     }
 
     /// By table and id. It reads each volume once.

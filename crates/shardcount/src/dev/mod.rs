@@ -55,7 +55,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 domain: format!("p{index}"),
                 zone: None,
             });
-            let settings = peer::Settings { grace_ms: GRACE_MS, scrub_ms: SCRUB_MS, ..Default::default() };
+            let settings = peer::Settings {
+                grace_ms: GRACE_MS,
+                zone_grace_ms: GRACE_MS,
+                scrub_ms: SCRUB_MS,
+                ..Default::default()
+            };
             let tuning = args.tuning.sharing_this_machine(args.peers);
             let charter = Charter::new(&Vec::from_iter(sites), args.peers, settings, &tuning, None)?;
             (dir.plan(&charter, |_| true, home)?, claim)

@@ -258,8 +258,11 @@ async fn table(
             let first = chunks.first().await?;
             let create = infer::create_table(name, first, files, args.bad_rows.is_some(), args.empty_rows())
                 .with_context(|| format!("cannot guess a table from {}", first.file))?;
-            eprintln!("{};", printable_lines(&create));
-            client.sql(&create).await?;
+            let made = client.sql(&create).await;
+            // The cluster has chosen the families and the rollups.
+            let shown = if made.is_ok() { definition_of(name, client).await } else { None };
+            eprintln!("{}", printable_lines(&shown.unwrap_or(create + ";")));
+            made?;
             let table = client.table(name).await?;
             chunks.watch = Some(infer::Watch::over(&table.columns));
             if table.columns.iter().all(|column| !column.ty.starts_with("TIMESTAMP")) {
@@ -276,4 +279,10 @@ async fn table(
             Ok((table, chunks))
         }
     }
+}
+
+async fn definition_of(table: &str, client: &Client) -> Option<String> {
+    let answer = client.sql(&format!("SHOW CREATE TABLE \"{}\"", table.replace('"', "\"\""))).await.ok()?;
+    let statements = answer.rows.iter().map(|row| row.first()?.as_str()).collect::<Option<Vec<_>>>()?;
+    Some(statements.join("\n"))
 }

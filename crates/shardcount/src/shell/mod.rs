@@ -8,6 +8,7 @@ mod editor;
 mod prompt;
 pub mod render;
 
+use std::cell::RefCell;
 use std::convert::Infallible;
 use std::io::{IsTerminal, Write};
 use std::time::Duration;
@@ -16,6 +17,7 @@ use client::{Answer, Client, Policy};
 use indicatif::{ProgressBar, ProgressFinish};
 use serde_json::json;
 use serde_json::value::RawValue;
+use sql::TimeZone;
 use tokio::time::{Instant, sleep};
 
 use crate::connect::Connect;
@@ -36,6 +38,12 @@ pub struct Args {
     /// How long a statement may take
     #[arg(long, value_name = "SECONDS", default_value_t = 300)]
     timeout: u32,
+    /// Such as Europe/Oslo. `SET TIME ZONE` changes it [default: UTC]
+    #[arg(long, value_name = "ZONE", env = "SHARDCOUNT_TIME_ZONE", value_parser = time_zone_named)]
+    time_zone: Option<TimeZone>,
+    /// What `SET TIME ZONE` has put in its place.
+    #[arg(skip)]
+    set_zone: RefCell<Option<TimeZone>>,
     #[command(flatten)]
     connect: Connect,
 }
@@ -74,18 +82,37 @@ async fn show_progress(limit: u32) -> Infallible {
     }
 }
 
+fn time_zone_named(name: &str) -> anyhow::Result<TimeZone> {
+    name.parse()
+        .map_err(|_| anyhow::anyhow!("'{name:.60}' is not a time zone; name one such as 'Europe/Oslo'"))
+}
+
 async fn execute(client: &Client, args: &Args, sql: &str) -> anyhow::Result<()> {
+    if let Some(name) = front::time_zone_set_by(sql) {
+        args.set_zone.replace(name.as_deref().map(time_zone_named).transpose()?);
+        return Ok(());
+    }
+    let zone =
+        args.set_zone.borrow().clone().or_else(|| args.time_zone.clone()).filter(|zone| !zone.is_utc());
     clock::check_before(sql, client).await?;
     let mut question = json!({ "sql": sql, "timeout_ms": u64::from(args.timeout) * 1_000 });
     if let Some(snapshot) = args.snapshot {
         question["snapshot"] = snapshot.into();
     }
+    if let Some(zone) = &zone {
+        question["time_zone"] = zone.shown().into();
+    }
     let reply: Box<RawValue> = tokio::select! {
         (reply, _) = client.ask(&question) => reply.map_err(|failure| anyhow::anyhow!(render::error(&failure.to_string(), sql)))?,
         never = show_progress(args.timeout) => match never {},
     };
-    let answer: Answer<&RawValue> = serde_json::from_str(reply.get())?;
+    let mut answer: Answer<&RawValue> = serde_json::from_str(reply.get())?;
+    let local_times = zone.map(|zone| render::local_times(&answer, &zone)).unwrap_or_default();
+    for ((row, column), time) in &local_times {
+        answer.rows[*row][*column] = time;
+    }
     let text = match args.format {
+        Format::Table if script::is_show_create(sql) => render::script(&answer),
         Format::Table => render::table(&answer),
         Format::Csv => render::csv(&answer),
         Format::Json => format!("{reply}\n"),

@@ -24,6 +24,19 @@ fn text(cell: &RawValue) -> Option<Cow<'_, str>> {
     }
 }
 
+/// Each instant as the zone's clocks show it, with its row and column.
+pub fn local_times(answer: &Answer<&RawValue>, zone: &sql::TimeZone) -> Vec<((usize, usize), Box<RawValue>)> {
+    let local = |(row, column): (usize, usize)| {
+        let instant = front::body::text::timestamp(&text(answer.rows[row].get(column)?)?).ok()?;
+        Some(((row, column), serde_json::value::to_raw_value(&zone.text_of(instant)).ok()?))
+    };
+    let instants = (0..answer.columns.len()).filter(|&column| answer.columns[column].ty == "TIMESTAMPTZ");
+    instants
+        .flat_map(|column| (0..answer.rows.len()).map(move |row| (row, column)))
+        .filter_map(local)
+        .collect()
+}
+
 /// Nothing for a statement that has no columns.
 pub fn table(answer: &Answer<impl Deref<Target = RawValue>>) -> String {
     let names = answer.columns.iter().map(|column| printable(&column.name).into()).collect();
@@ -35,6 +48,12 @@ pub fn table(answer: &Answer<impl Deref<Target = RawValue>>) -> String {
     let is_number = |ty: &str| ["INT", "DOUBLE", "DECIMAL"].iter().any(|number| ty.contains(number));
     let to_the_right: Vec<bool> = answer.columns.iter().map(|column| is_number(&column.ty)).collect();
     grid(&once(names).chain(rows).collect::<Vec<_>>(), &to_the_right)
+}
+
+/// An answer of statements, as they are, so that they can be run again. Only administrators have written them.
+pub fn script(answer: &Answer<impl Deref<Target = RawValue>>) -> String {
+    let statements = answer.rows.iter().filter_map(|row| text(row.first()?));
+    statements.map(|statement| format!("{statement}\n")).collect()
 }
 
 /// Lines up rows under the first, which holds the headings.

@@ -1,6 +1,7 @@
 //! More scripts of `--deletions`, in which disks go back or come late.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use layout::PARITY;
 use net::PeerId;
@@ -10,6 +11,40 @@ use crate::disk::Image;
 use crate::nemesis::Nemesis;
 use crate::table::{self, NAME};
 use crate::world::{Millis, World};
+
+/// What becomes of the peers' notes of commits.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Notes {
+    Kept,
+    LastHeardLost,
+    /// All for whose sync no client has waited.
+    UnawaitedLost,
+    AllLost,
+}
+
+impl Notes {
+    fn apply(self, disk: &mut Image) {
+        disk.retain(|name, _| self < Notes::LastHeardLost || name != "recovery/last-heard");
+        disk.retain(|name, _| self < Notes::UnawaitedLost || !name.starts_with("receipts/"));
+        for (name, segment) in
+            disk.iter_mut().filter(|(name, _)| self == Notes::AllLost && name.starts_with("log/"))
+        {
+            erase_receipts(name, Arc::<Vec<u8>>::make_mut(segment));
+        }
+    }
+}
+
+/// A record of the log is the marker that ends its segment's name, a head, and a version.
+fn erase_receipts(name: &str, segment: &mut [u8]) {
+    const VERSION_OF_RECEIPTS: u8 = 64;
+    let marker = u64::from_str_radix(&name[name.len() - 16..], 16).expect("it is hexadecimal").to_be_bytes();
+    for start in 0..segment.len() {
+        let version = start + marker.len() + format::record::HEAD;
+        if segment[start..].starts_with(&marker) && segment.get(version) == Some(&VERSION_OF_RECEIPTS) {
+            segment[start..=version].fill(0);
+        }
+    }
+}
 
 impl World {
     pub(super) fn disks(&self) -> BTreeMap<PeerId, Image> {
@@ -31,7 +66,7 @@ impl World {
             }
         }
         self.mark_as_committed().await?;
-        self.forget_all_since(&before, &[], 3000).await?;
+        self.forget_all_since(&before, Notes::Kept, 3000).await?;
         self.change("UNDROP TABLE flows AS forgotten").await?;
         self.expect_rows("forgotten", None, rows).await.map(drop)
     }
@@ -41,23 +76,75 @@ impl World {
         let (before, batch) = (self.disks(), table::invent(&self.dice, 0, 0, false));
         self.fill(NAME, 1, &batch).await?.map_err(|error| error.to_string())?;
         self.mark_as_committed().await?;
-        self.forget_all_since(&before, &["recovery/last-heard", "receipts/"], 2 * PERIOD).await?;
+        self.forget_all_since(&before, Notes::AllLost, 2 * PERIOD).await?;
         let trash = self.eventually("a status", async || self.status(self.any_running()).await).await?.trash;
         let found = trash.first().ok_or("the forgotten append is not in the trash")?;
         self.change(&format!("UNDROP TABLE flows ID {} AS forgotten", found.id)).await?;
         self.expect_rows("forgotten", None, batch.len()).await.map(drop)
     }
 
-    /// All but four voters go back to their logs of `before`, and all peers lose the `notes`. Ends with the search.
-    async fn forget_all_since(
+    /// The power fails as an append is acknowledged, and all voters forget it.
+    pub(super) async fn forget_an_acknowledged_append(&self) -> Result<(), String> {
+        self.append_once().await?;
+        self.mark_as_committed().await?;
+        let (before, batch) = (self.disks(), table::invent(&self.dice, 1, 0, false));
+        self.fill(NAME, 1, &batch).await?.map_err(|error| error.to_string())?;
+        self.put_logs_back(&before, Notes::UnawaitedLost, &BTreeMap::new());
+        self.find_forgotten(NAME, batch.len()).await?;
+        self.change("RESUME EXPIRY").await?;
+        self.eventually("the alarm ends", async || self.whole().await.ok()).await.map(drop)
+    }
+
+    /// The power fails at once, and all voters forget a table with its first append.
+    pub(super) async fn forget_a_new_table(&self) -> Result<(), String> {
+        self.mark_as_committed().await?;
+        let (before, batch) = (self.disks(), table::invent(&self.dice, 0, 0, false));
+        self.change(&table::DDL[0].replace(NAME, "young")).await?;
+        self.fill("young", 1, &batch).await?.map_err(|error| error.to_string())?;
+        self.put_logs_back(&before, Notes::UnawaitedLost, &BTreeMap::new());
+        self.find_forgotten("young", batch.len()).await
+    }
+
+    /// The power fails as members seal a stripe, and all voters forget its last append.
+    pub(super) async fn forget_a_sealed_tail(&self) -> Result<(), String> {
+        let mut rows = 0;
+        for sequence in 1.. {
+            let (before, batch) = (self.disks(), table::invent(&self.dice, 0, 0, false));
+            self.fill(NAME, sequence, &batch).await?.map_err(|error| error.to_string())?;
+            rows += batch.len();
+            if rows >= STRIPE_ROWS {
+                let sealed = || self.peers().filter(|&peer| self.has_file(peer, "fragments/")).count();
+                let until = self.now() + PERIOD;
+                while sealed() <= PARITY && self.now() < until {
+                    self.sleep(5).await;
+                }
+                self.put_logs_back(&before, Notes::LastHeardLost, &BTreeMap::new());
+                rows = batch.len();
+                break;
+            }
+        }
+        self.find_forgotten(NAME, rows).await
+    }
+
+    /// Starts all peers, and restores what turns up in the trash.
+    async fn find_forgotten(&self, table: &str, rows: usize) -> Result<(), String> {
+        self.peers().for_each(|peer| self.start(peer));
+        let has_it =
+            async || self.status(self.any_running()).await?.trash.pop().filter(|it| it.cause == "given_up");
+        let found = self.eventually("the forgotten append is among the given-up rows", has_it).await?;
+        self.change(&format!("UNDROP TABLE {table} ID {} AS forgotten", found.id)).await?;
+        self.expect_rows("forgotten", None, rows).await.map(drop)
+    }
+
+    /// All but the `mindful` go back to their logs of `before`. Leaves them off.
+    fn put_logs_back(
         &self,
         before: &BTreeMap<PeerId, Image>,
-        notes: &[&str],
-        absence: Millis,
-    ) -> Result<(), String> {
-        let mindful = Nemesis::new(self).copy_four_logs().await;
+        notes: Notes,
+        mindful: &BTreeMap<PeerId, Image>,
+    ) {
         for (peer, mut disk) in self.disks() {
-            disk.retain(|name, _| !notes.iter().any(|note| name.starts_with(note)));
+            notes.apply(&mut disk);
             if !mindful.contains_key(&peer) {
                 disk.retain(|name, _| !name.starts_with("catalog/"));
                 disk.extend(
@@ -66,6 +153,17 @@ impl World {
             }
             self.swap_disk(peer, disk);
         }
+    }
+
+    /// All but four voters go back to their logs of `before`. Ends with the search.
+    async fn forget_all_since(
+        &self,
+        before: &BTreeMap<PeerId, Image>,
+        notes: Notes,
+        absence: Millis,
+    ) -> Result<(), String> {
+        let mindful = Nemesis::new(self).copy_four_logs().await;
+        self.put_logs_back(before, notes, &mindful);
         self.peers().filter(|peer| !mindful.contains_key(peer)).for_each(|peer| self.start(peer));
         self.change("CREATE VIEW went_on AS SELECT 1 AS one").await?;
         self.sleep(absence).await;

@@ -64,6 +64,11 @@ impl World {
                     0 => self.forget_commits().await,
                     1 => self.find_rows_late(true).await,
                     2 => self.find_rows_late(false).await,
+                    3 if script == 8 => match seed / ROUND % 3 {
+                        0 => self.forget_an_acknowledged_append().await,
+                        1 => self.forget_a_new_table().await,
+                        _ => self.forget_a_sealed_tail().await,
+                    },
                     3 => self.recover_beside_a_later_disk().await,
                     _ => self.append_under_a_purge().await,
                 },

@@ -20,16 +20,19 @@ pub struct Remade {
     late: Vec<(String, bool)>,
     /// Whether a copy of an append to the first table was acknowledged.
     took_late_rows: bool,
+    /// Whether the trash lacked the text of a view that was dropped without a date.
+    lost_text: bool,
     wanted: Grid,
     /// Once the trash's period had passed, and all was taken back.
     found: Result<Grid, Error>,
 }
 
 /// After any late drops and retentions and the trash's period, the table comes back with just its own rows.
+/// The text of its view is still in the trash.
 pub fn outlasts_late_copies(history: &History) -> Option<String> {
-    let wrong = |it: &&Remade| it.took_late_rows || it.found.as_ref() != Ok(&it.wanted);
-    let Remade { table, late, wanted, found, .. } = history.remade.iter().find(wrong)?;
-    Some(format!("{table} had {found:?} and not {wanted:?} after {late:?}"))
+    let wrong = |it: &&Remade| it.took_late_rows || it.lost_text || it.found.as_ref() != Ok(&it.wanted);
+    let Remade { table, late, wanted, found, lost_text, .. } = history.remade.iter().find(wrong)?;
+    Some(format!("{table} had {found:?} and not {wanted:?} after {late:?}; lost a text: {lost_text}"))
 }
 
 async fn append_by_name(peer: Peer, name: String, sequence: u64, rows: Vec<Row>) -> Result<peer::Ack, Error> {
@@ -75,6 +78,11 @@ impl World {
         };
         let id = self.insist("a table's id", describe).await?.map_err(failed)?.id.0;
 
+        self.change(&format!("CREATE OR REPLACE VIEW {name}_view AS SELECT count(*) FROM {name}")).await?;
+        let drop = format!("DROP VIEW IF EXISTS {name}_view");
+        let dropped = self.insist(&drop, |peer| run_sql(peer, drop.clone(), Options::default())).await?;
+        dropped.map_err(|error| format!("{drop} got {error:?}"))?;
+
         let (mut late, mut took_late_rows) = (Vec::new(), false);
         // The retention comes first, since no row of a dropped table expires.
         for sql in [format!("ALTER TABLE {name} SET (retention = '1 minute')"), format!("DROP TABLE {name}")]
@@ -90,6 +98,9 @@ impl World {
             self.sleep(2 * period + self.dice.roll(0..3000)).await;
         }
 
+        let show = format!("SHOW TEXTS OF {name}_view");
+        let texts = self.insist(&show, |peer| run_sql(peer, show.clone(), Options::default())).await?;
+        let lost_text = !texts.is_ok_and(|answer| answer.output.rows() == 1);
         let (wanted, mut found) = (TOTALS.answer(rows.iter()), Ok(Grid::new()));
         for _ in 0..MOST_RESTORATIONS {
             self.change(&format!("UNDROP TABLE {name} ID {id}")).await?;
@@ -103,6 +114,6 @@ impl World {
         }
         self.change(&format!("DROP TABLE IF EXISTS {name}")).await?;
         self.change(&format!("PURGE TABLE {name} ID {id}")).await?;
-        Ok(Remade { table: name, late, took_late_rows, wanted, found })
+        Ok(Remade { table: name, late, took_late_rows, lost_text, wanted, found })
     }
 }

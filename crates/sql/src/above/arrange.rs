@@ -16,6 +16,8 @@ use datafusion::physical_expr::expressions::Column;
 use datafusion::physical_expr::{EquivalenceProperties, LexOrdering, PhysicalExpr, PhysicalSortExpr};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
 use datafusion::physical_plan::{
@@ -24,6 +26,7 @@ use datafusion::physical_plan::{
 };
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::gaps::GapsExec;
 use super::window;
 
 type Operator = Arc<dyn ExecutionPlan>;
@@ -47,7 +50,14 @@ impl PhysicalOptimizerRule for Arrange {
 
 fn arrange(mut operator: Operator) -> Result<Operator> {
     let is_window = operator.name().ends_with("WindowAggExec");
-    if is_window || operator.is::<SortExec>() || operator.is::<AggregateExec>() {
+    // One that needs an order of its own gets its sort.
+    if let Some(aggregate) = operator.downcast_ref::<AggregateExec>()
+        && has_filled_gaps(aggregate.input())
+        && aggregate.aggr_expr().iter().all(|call| call.order_bys().is_empty())
+    {
+        return Ok(operator);
+    }
+    if is_window || operator.is::<SortExec>() || operator.is::<AggregateExec>() || operator.is::<GapsExec>() {
         let recompute = || ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute);
         let input = Plain::over(operator.children()[0].clone());
         operator = operator.replace_children(vec![input.clone()], recompute())?;
@@ -65,6 +75,12 @@ fn arrange(mut operator: Operator) -> Result<Operator> {
         }
     }
     Ok(if operator.output_partitioning().partition_count() == 1 { operator } else { Plain::over(operator) })
+}
+
+/// The one order that an aggregate is told of. It comes from no reasoning, and saves holding all the filled rows at once.
+fn has_filled_gaps(rows: &Operator) -> bool {
+    rows.is::<GapsExec>()
+        || (rows.is::<ProjectionExec>() || rows.is::<FilterExec>()) && has_filled_gaps(rows.children()[0])
 }
 
 /// Likewise for the inputs of a union, but before its operator is made. Finding the orders that they have in common

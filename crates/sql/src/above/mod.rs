@@ -5,6 +5,7 @@ mod calls;
 mod checked;
 mod decorrelate;
 mod execute;
+mod gaps;
 mod guard;
 mod joins;
 mod keys;
@@ -48,6 +49,7 @@ use crate::typing::Budget;
 pub(crate) use checked::is_scalar_operation;
 pub(crate) use decorrelate::is_sorted;
 pub(crate) use execute::compute;
+pub(crate) use gaps::{Buckets, Gaps};
 pub(crate) use guard::used_bytes;
 pub(crate) use joins::{flatten as flatten_inner_joins, is_inner_join};
 use keys::Zeros;
@@ -162,6 +164,7 @@ impl Above {
 fn is_pipeline(plan: &LogicalPlan) -> bool {
     use LogicalPlan::{EmptyRelation, Extension, Filter, Limit, Projection, Sort};
     let walk = plan.apply_with_subqueries(|node| match node {
+        _ if Gaps::of(node).is_some() => Ok(TreeNodeRecursion::Stop),
         Extension(_) | EmptyRelation(_) | Filter(_) | Limit(_) | Projection(_) | Sort(_) => {
             Ok(TreeNodeRecursion::Continue)
         }
@@ -202,6 +205,8 @@ impl ExtensionPlanner for Leaves {
         } else if let Some(Series { zone, .. }) = node.as_any().downcast_ref() {
             let zone = zone.as_deref().map(str::parse).transpose().map_err(SqlError::from)?;
             return Ok(Some(series::SeriesExec::over(inputs[0].clone(), zone)));
+        } else if let Some(gaps) = node.as_any().downcast_ref::<Gaps>() {
+            return Ok(Some(gaps.operator(inputs[0].clone())));
         } else if node.as_any().is::<arrange::Hidden>() {
             return Ok(Some(arrange::Plain::over(inputs[0].clone())));
         } else {

@@ -15,6 +15,7 @@ use datafusion::sql::sqlparser::ast::{self, GroupByExpr};
 use itertools::Itertools;
 
 use super::expr::refuse_calls;
+use super::gapfill::Gapfill;
 use super::parameters::Use;
 use super::scope::{Scope, find};
 use super::select::{bare, numbered};
@@ -73,7 +74,7 @@ impl Binder<'_> {
     pub(super) fn group(
         &self,
         input: LogicalPlan,
-        (by, spellings): (GroupByExpr, Spellings),
+        (by, spellings, gapfill): (GroupByExpr, Spellings, Option<Gapfill>),
         having: Option<ast::Expr>,
         outputs: &mut [&mut Expr],
         scope: &Scope,
@@ -86,7 +87,7 @@ impl Binder<'_> {
         let aggregates = |expr: &&mut Expr| {
             expr.exists(|node| Ok(matches!(node, Expr::AggregateFunction(_)))).unwrap_or_default()
         };
-        if items.is_empty() && having.is_none() && !outputs.iter().any(aggregates) {
+        if items.is_empty() && having.is_none() && gapfill.is_none() && !outputs.iter().any(aggregates) {
             self.put_back_uses(uses_in_order_by);
             return Ok(input);
         }
@@ -144,11 +145,19 @@ impl Binder<'_> {
             [set] if !grouping.calls.0.iter().any(|(call, _)| grouping_arguments(call).is_some()) => {
                 self.aggregate(input, set, &grouping)?
             }
+            _ if gapfill.is_some() => return unsupported("time_bucket_gapfill with grouping sets"),
             sets => self.aggregate_each(&input, sets, &grouping)?,
         };
-        match having {
-            Some(test) => self.filter(plan, test),
-            None => Ok(plan),
+        // TimescaleDB would fill in the buckets that HAVING drops, where a reader may expect HAVING to drop the filled ones.
+        match (having, gapfill) {
+            (Some(_), Some(_)) => {
+                unsupported("HAVING beside time_bucket_gapfill, unlike a filter in an outer query,")
+            }
+            (Some(test), None) => self.filter(plan, test),
+            (None, Some(gapfill)) => {
+                self.fill_gaps(plan, &Vec::from_iter(grouping.keys.0.iter().map(|(key, _)| key)), gapfill)
+            }
+            (None, None) => Ok(plan),
         }
     }
 

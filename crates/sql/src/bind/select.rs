@@ -9,7 +9,7 @@ use datafusion::sql::sqlparser::ast::{self, OrderByExpr, SelectItem, SelectItemQ
 use super::from::Relation;
 use super::scope::{Attribute, Scope};
 use super::spellings::Spellings;
-use super::{Binder, outputs, series, shown_names, unsupported, window, wrong};
+use super::{Binder, gapfill, outputs, series, shown_names, unsupported, window, wrong};
 use crate::algebra;
 use crate::syntax::{default_name, folded};
 use crate::typing::{check_name, check_width, reading};
@@ -45,17 +45,20 @@ impl Binder<'_> {
     pub(super) fn select(
         &self,
         mut select: ast::Select,
-        order: Vec<OrderByExpr>,
+        mut order: Vec<OrderByExpr>,
         outer: &Scope,
     ) -> Result<LogicalPlan> {
+        let gapfill = gapfill::take_calls(&mut select, &mut order)?;
         series::move_to_from(&mut select);
         let Relation { mut plan, attributes } = self.relations(select.from, outer)?;
         let mut scope = outer.inner(attributes);
         // PostgreSQL types parameters by the select list, WHERE, HAVING, ORDER BY, GROUP BY, DISTINCT ON and last the windows.
         let in_outer_windows = self.swap_uses_in_windows(Vec::new());
         let before = self.count_uses();
-        if let Some(test) = select.selection {
-            plan = self.filter(plan, self.test(test, &scope, "WHERE")?)?;
+        let test = select.selection.map(|test| self.test(test, &scope, "WHERE")).transpose()?;
+        let gapfill = gapfill.map(|call| self.gapfill(call, test.clone(), &scope)).transpose()?;
+        if let Some(test) = test {
+            plan = self.filter(plan, test)?;
         }
         let in_where = self.take_uses(before);
         window::define_all(select.named_window, &mut scope, self.budget)?;
@@ -78,7 +81,14 @@ impl Binder<'_> {
 
         let mut exprs: Vec<_> = outputs.columns.iter_mut().map(|(_, expr)| expr).collect();
         let in_distinct = self.take_uses(before);
-        plan = self.group(plan, (select.group_by, spellings), select.having, &mut exprs, &scope, in_order)?;
+        plan = self.group(
+            plan,
+            (select.group_by, spellings, gapfill),
+            select.having,
+            &mut exprs,
+            &scope,
+            in_order,
+        )?;
         self.put_back_uses([in_distinct, self.swap_uses_in_windows(in_outer_windows)].concat());
         plan = self.windows(plan, &mut exprs)?;
         plan = self.project(plan, outputs.columns)?;

@@ -11,8 +11,8 @@ use datafusion::common::{Column, DFSchema};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{Aggregate, Expr, JoinType, LogicalPlan, Operator};
 
-use crate::above::{is_inner_join, is_sorted};
-use crate::algebra::by_all_columns;
+use crate::above::{Gaps, is_inner_join, is_sorted};
+use crate::algebra::{self, by_all_columns};
 use crate::gather::{Gather, Leaf, subquery};
 use crate::top::Needed;
 use crate::typing::{Budget, NUMERIC};
@@ -164,6 +164,13 @@ fn ways_of(plan: &LogicalPlan, of_inputs: Vec<Vec<Way>>) -> Vec<Way> {
                 ways.extend(kept);
             }
             ways.iter_mut().for_each(|way| way.bring_together(|_| true));
+        }
+        _ if let Some(gaps) = Gaps::of(plan) => {
+            let series = &algebra::columns(plan)[..gaps.keys];
+            for way in &mut ways {
+                way.project(series, plan.schema());
+                way.bring_together(|key| !key.spellings.is_empty());
+            }
         }
         _ => ways.clear(),
     }

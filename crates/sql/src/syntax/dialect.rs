@@ -6,13 +6,17 @@ use std::any::TypeId;
 use std::cell::Cell;
 
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
-use datafusion::sql::sqlparser::ast::{CaseWhen, Expr, TrimWhereField, UnaryOperator};
+use datafusion::sql::sqlparser::ast::{
+    ArrayElemTypeDef, BinaryOperator, CaseWhen, DataType, Expr, TrimWhereField, UnaryOperator, Value,
+};
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::Token;
 
 use super::is_keyword;
+use super::respell::join;
+use super::scalars::cast;
 
 const POSTGRES: PostgreSqlDialect = PostgreSqlDialect {};
 
@@ -87,6 +91,58 @@ fn rest_of_list(parser: &mut Parser, subject: Box<Expr>, negated: bool) -> Resul
     let list = parser.parse_comma_separated(Parser::parse_expr)?;
     parser.expect_token(&Token::RParen)?;
     Ok(Expr::InList { expr: subject, list, negated })
+}
+
+/// Takes the likes of `<<= ANY (`, which the parser refuses. Gives the operator, and the one that joins its results.
+fn take_start_of_networks(parser: &mut Parser) -> Option<(BinaryOperator, BinaryOperator)> {
+    let [operator, word, open] = parser.peek_tokens_ref().map(|next| &next.token);
+    if *open != Token::LParen || !is_keyword(word, &[Keyword::ANY, Keyword::SOME, Keyword::ALL]) {
+        return None;
+    }
+    let chain = if is_keyword(word, &[Keyword::ALL]) { BinaryOperator::And } else { BinaryOperator::Or };
+    let op = match operator {
+        Token::ShiftLeft => BinaryOperator::PGBitwiseShiftLeft,
+        Token::ShiftRight => BinaryOperator::PGBitwiseShiftRight,
+        Token::Overlap => BinaryOperator::PGOverlap,
+        Token::CustomBinaryOperator(name) if matches!(&**name, "<<=" | ">>=") => {
+            BinaryOperator::Custom(name.clone())
+        }
+        _ => return None,
+    };
+    (0..3).for_each(|_| parser.advance_token());
+    Some((op, chain))
+}
+
+/// What follows that, as one test for each element of the array.
+fn with_each_network(
+    parser: &mut Parser,
+    left: impl Fn() -> Result<Box<Expr>, ParserError>,
+    op: BinaryOperator,
+    chain: BinaryOperator,
+) -> Result<Expr, ParserError> {
+    let start = parser.peek_token();
+    let not_a_list =
+        |parser: &Parser| parser.expected("a list of networks (join to those of a table)", start.clone());
+    if !is_keyword(&start.token, &[Keyword::ARRAY]) {
+        return not_a_list(parser);
+    }
+    let networks = match parser.parse_expr()? {
+        Expr::Array(list) => list.elem,
+        Expr::Cast {
+            expr, data_type: DataType::Array(ArrayElemTypeDef::SquareBracket(ty, None)), ..
+        } => {
+            let Expr::Array(list) = *expr else { return not_a_list(parser) };
+            list.elem.into_iter().map(|network| cast(network, (*ty).clone())).collect()
+        }
+        _ => return not_a_list(parser),
+    };
+    parser.expect_token(&Token::RParen)?;
+    let test = |network| Ok(Expr::BinaryOp { left: left()?, op: op.clone(), right: Box::new(network) });
+    let mut tests = networks.into_iter().map(test).collect::<Result<Vec<_>, ParserError>>()?;
+    if tests.is_empty() {
+        tests.push(Expr::value(Value::Boolean(chain == BinaryOperator::And)));
+    }
+    Ok(Expr::Nested(Box::new(join(tests, &chain))))
 }
 
 /// Whether a precision or a unit stands between `INTERVAL` and its string. The parser would drop it.
@@ -267,6 +323,9 @@ impl Dialect for Bounded {
             }
             () if let Some(negated) = take_start_of_list(parser) => {
                 return Some(left().and_then(|left| rest_of_list(parser, left, negated)));
+            }
+            () if let Some((op, chain)) = take_start_of_networks(parser) => {
+                return Some(with_each_network(parser, left, op, chain));
             }
             () if parser.parse_keyword(BETWEEN) => {
                 return Some(left().and_then(|left| between(parser, left, false)));

@@ -48,7 +48,8 @@ const MAX_TEXT_BYTES: usize = 1 << 20;
 
 /// Statements of PostgreSQL's and DataFusion's that we know to be SQL, and do not offer.
 const NOT_OFFERED: &str = "ANALYZE BEGIN CALL COMMENT COMMIT COPY DEALLOCATE DECLARE DELETE DESCRIBE \
-    EXECUTE GRANT MERGE PREPARE RESET REVOKE ROLLBACK SET SHOW START TABLE TRUNCATE UPDATE USE VACUUM";
+    EXECUTE GRANT MERGE PREPARE REFRESH RESET REVOKE ROLLBACK SET SHOW START TABLE TRUNCATE UNDELETE \
+    UPDATE USE VACUUM";
 
 pub(crate) enum Parsed {
     Ddl(Statement),
@@ -158,6 +159,9 @@ fn statement(parser: &mut Parser, text: &str) -> Result<Parsed, SqlError> {
     }
     if let Some(order) = trash::order(parser)? {
         return Ok(Parsed::Ddl(Statement::Trash(order)));
+    }
+    if let Some(statement) = trash::show_texts(parser)? {
+        return Ok(Parsed::Ddl(statement));
     }
     if parser.parse_keywords(&[Keyword::SHOW, Keyword::CREATE]) {
         parser.expect_one_of_keywords(&[Keyword::TABLE, Keyword::VIEW])?;

@@ -67,7 +67,7 @@ fn balance(expr: &mut Expr, op: &BinaryOperator) {
     *expr = join(terms, op);
 }
 
-fn join(mut terms: Vec<Expr>, op: &BinaryOperator) -> Expr {
+pub(super) fn join(mut terms: Vec<Expr>, op: &BinaryOperator) -> Expr {
     if terms.len() == 1 {
         return terms.remove(0);
     }

@@ -1,11 +1,11 @@
-//! `UNDROP`, `PURGE` and `RESUME EXPIRY`.
+//! `UNDROP`, `PURGE`, `SHOW TEXTS` and `RESUME EXPIRY`.
 
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use layout::TableId;
 
 use super::ddl::{expect_table, name, word};
-use crate::SqlError;
+use crate::{SqlError, Statement};
 
 /// A table in the trash. Its id tells it from others of its name.
 #[derive(Clone, Debug, PartialEq)]
@@ -19,6 +19,7 @@ pub enum TrashOrder {
     Undrop { table: InTrash, new_name: Option<String> },
     PurgeTable(InTrash),
     PurgeExpired { table: String },
+    PurgeTexts,
     PurgeAll,
     ResumeExpiry,
 }
@@ -28,7 +29,7 @@ impl TrashOrder {
     pub fn tag(&self) -> &'static str {
         match self {
             Self::Undrop { .. } => "UNDROP TABLE",
-            Self::PurgeTable(_) | Self::PurgeExpired { .. } | Self::PurgeAll => "PURGE",
+            Self::PurgeTable(_) | Self::PurgeExpired { .. } | Self::PurgeTexts | Self::PurgeAll => "PURGE",
             Self::ResumeExpiry => "RESUME EXPIRY",
         }
     }
@@ -66,11 +67,27 @@ fn purge(parser: &mut Parser) -> Result<TrashOrder, SqlError> {
     } else if word(parser, "EXPIRED") {
         parser.expect_keyword(Keyword::FROM)?;
         Ok(TrashOrder::PurgeExpired { table: name(parser)? })
+    } else if word(parser, "TEXTS") {
+        Ok(TrashOrder::PurgeTexts)
     } else if word(parser, "TRASH") {
         Ok(TrashOrder::PurgeAll)
     } else {
-        Ok(parser.expected("TABLE, EXPIRED FROM or TRASH", parser.peek_token())?)
+        Ok(parser.expected("TABLE, EXPIRED FROM, TEXTS or TRASH", parser.peek_token())?)
     }
+}
+
+/// `SHOW TEXTS [OF name] [OFFSET number]`. `None` for any other statement.
+pub(super) fn show_texts(parser: &mut Parser) -> Result<Option<Statement>, SqlError> {
+    if !parser.parse_keyword(Keyword::SHOW) {
+        return Ok(None);
+    }
+    if !word(parser, "TEXTS") {
+        parser.prev_token();
+        return Ok(None);
+    }
+    let name = word(parser, "OF").then(|| name(parser)).transpose()?;
+    let offset = word(parser, "OFFSET").then(|| parser.parse_literal_uint()).transpose()?;
+    Ok(Some(Statement::ShowTexts { name, offset: offset.unwrap_or(0) }))
 }
 
 /// `name [ID number]`.

@@ -6,8 +6,8 @@
 use std::ops::ControlFlow;
 
 use datafusion::sql::sqlparser::ast::{
-    Expr, GroupByExpr, JoinOperator, OrderBy, Query, Select, SelectItem, SetExpr, TableFactor,
-    TableWithJoins, Value, Visit, Visitor,
+    Expr, GroupByExpr, JoinOperator, ObjectName, OrderBy, Query, Select, SelectItem,
+    SelectItemQualifiedWildcardKind, SetExpr, TableFactor, TableWithJoins, Value, Visit, Visitor,
 };
 
 use super::functions::{name_of, null};
@@ -57,22 +57,55 @@ pub(super) fn is_empty(query: &Query) -> bool {
         if select.from.is_empty() && select.selection == Some(never()) && !always_has_a_row(select))
 }
 
+/// Whether it is `SELECT array_agg(...)` of no rows, which is NULL.
+pub(super) fn is_array_of_nothing(query: &Query, ctes: &Ctes) -> bool {
+    query.with.is_none()
+        && query.body.as_select().is_some_and(|select| {
+            select.from.iter().any(|item| joins_nothing(item, ctes))
+                && matches!(&select.projection[..], [SelectItem::ExprWithAlias { expr, .. }]
+                    if name_of(expr).is_some_and(|name| name == "array_agg"))
+        })
+}
+
 /// Its subqueries have been simplified.
 pub(super) fn simplify(select: &mut Select, ctes: &Ctes) {
-    let is_named = |item: &SelectItem| matches!(item, SelectItem::ExprWithAlias { .. });
-    if !select.from.iter().any(|item| joins_nothing(item, ctes))
-        || always_has_a_row(select)
-        || !select.projection.iter().all(is_named)
-    {
+    if !select.from.iter().any(|item| joins_nothing(item, ctes)) || always_has_a_row(select) {
         return;
     }
-    for item in &mut select.projection {
-        if let SelectItem::ExprWithAlias { expr, .. } = item {
-            *expr = null();
+    let columns = |item: &SelectItem| match item {
+        SelectItem::ExprWithAlias { alias, .. } => {
+            Some(vec![SelectItem::ExprWithAlias { expr: null(), alias: alias.clone() }])
         }
-    }
+        SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), _) => {
+            columns_of_nothing(select, name)
+        }
+        _ => None,
+    };
+    let Some(columns) = select.projection.iter().map(columns).collect::<Option<Vec<_>>>() else { return };
+    select.projection = columns.concat();
     (select.from, select.selection, select.distinct) = (Vec::new(), Some(never()), None);
     (select.group_by, select.having) = (GroupByExpr::Expressions(Vec::new(), Vec::new()), None);
+}
+
+/// What `name.*` stands for, if that is an empty table. Its columns are constants.
+fn columns_of_nothing(select: &Select, name: &ObjectName) -> Option<Vec<SelectItem>> {
+    let [name] = &name.0[..] else { return None };
+    let name = folded(name.as_ident()?);
+    let mut factors = select
+        .from
+        .iter()
+        .flat_map(|item| item.joins.iter().map(|join| &join.relation).chain([&item.relation]));
+    factors.find_map(|factor| match factor {
+        TableFactor::Derived { lateral: false, subquery, alias: Some(alias), .. }
+            if folded(&alias.name) == name
+                && alias.columns.is_empty()
+                && subquery.with.is_none()
+                && is_empty(subquery) =>
+        {
+            Some(subquery.body.as_select()?.projection.clone())
+        }
+        _ => None,
+    })
 }
 
 fn joins_nothing(item: &TableWithJoins, ctes: &Ctes) -> bool {

@@ -11,13 +11,13 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 use layout::SqlView;
 
-use super::views::{TYPES, oid};
+use super::views::{TYPES, oid, written};
 use super::{Rewriter, empty, quoted};
 use crate::syntax::{folded, parameter_place};
 use crate::{POSTGRES_VERSION, SqlError, TimeZone};
 
 /// Names, and what a call of any of them means. `$1` is its first argument.
-const PLAIN: [(&str, &str); 9] = [
+const PLAIN: [(&str, &str); 10] = [
     ("current_database current_catalog", "'shardcount'"),
     ("current_schema", "'public'"),
     ("current_user session_user current_role", "'admin'"),
@@ -29,23 +29,21 @@ const PLAIN: [(&str, &str); 9] = [
         "quote_literal",
         r"CASE WHEN strpos($1::text, '\') > 0 THEN 'E''' ELSE '''' END || replace(replace($1::text, '\', '\\'), '''', '''''') || ''''",
     ),
-    // There are no comments, defaults, constraints or locks.
+    // There are no comments, defaults, constraints, partitions or locks.
     (
-        "obj_description col_description shobj_description pg_get_expr pg_get_constraintdef pg_advisory_unlock_all",
+        "obj_description col_description shobj_description pg_get_expr pg_get_constraintdef pg_get_partkeydef \
+         pg_advisory_unlock_all",
         "NULL::text",
+    ),
+    // The catalog knows none of these sizes.
+    (
+        "pg_database_size pg_indexes_size pg_relation_size pg_table_size pg_tablespace_size pg_total_relation_size",
+        "NULL::bigint",
     ),
 ];
 const COMPUTED: &str = "version current_setting current_snapshot format_type quote_ident to_regclass to_regtype regclass regtype \
-    pg_get_viewdef set_config pg_size_pretty pg_table_is_visible pg_type_is_visible pg_backend_pid current_schemas regproc";
-/// The catalog knows none of these sizes.
-const SIZES: [&str; 6] = [
-    "pg_database_size",
-    "pg_indexes_size",
-    "pg_relation_size",
-    "pg_table_size",
-    "pg_tablespace_size",
-    "pg_total_relation_size",
-];
+    pg_get_viewdef set_config pg_table_is_visible pg_type_is_visible pg_backend_pid current_schemas regproc format \
+    has_table_privilege has_any_column_privilege has_schema_privilege has_database_privilege";
 
 /// The words that cannot name a column without quotes.
 pub(super) const RESERVED: &str = "all|analyse|analyze|and|any|array|as|asc|asymmetric|authorization|between|bigint|binary|bit|\
@@ -167,13 +165,38 @@ fn known_array(expr: &Expr) -> Option<Vec<String>> {
 }
 
 /// Whether it is a column that names a function. PostgreSQL compares those as numbers, of which 0 means none.
-fn is_regproc(expr: &Expr) -> bool {
+pub(super) fn is_regproc(expr: &Expr) -> bool {
     let name = match expr {
         Expr::Identifier(name) => Some(name),
         Expr::CompoundIdentifier(path) => path.last(),
         _ => None,
     };
     name.is_some_and(|name| ["typinput", "typoutput", "typreceive", "typsend"].contains(&&*folded(name)))
+}
+
+fn quote_ident() -> String {
+    format!(
+        r#"CASE WHEN $1 ~ '^[a-z_][a-z0-9_]*$' AND $1 !~ '^({RESERVED})$' THEN $1 ELSE '"' || replace($1, '"', '""') || '"' END"#
+    )
+}
+
+/// A call of `format` with this pattern, which is its `$1`.
+fn formatted(pattern: &str) -> Result<String, SqlError> {
+    let (mut pieces, mut rest, mut place) = (Vec::new(), pattern, 1);
+    while let Some((before, after)) = rest.split_once('%') {
+        expr::checkpoint(RESERVED.len())?;
+        let mut after = after.chars();
+        let piece = match after.next() {
+            Some('%') => "'%'".into(),
+            Some('s') => "$1".into(),
+            Some('I') => quote_ident().replace("$1", "concat($1)"),
+            _ => return Err(SqlError::unsupported("a format with more than %s, %I and %%")),
+        };
+        place += usize::from(piece.contains("$1"));
+        pieces.extend([quoted(before), piece.replace("$1", &format!("${place}"))]);
+        rest = after.as_str();
+    }
+    Ok(format!("concat({})", pieces.into_iter().chain([quoted(rest)]).format(",")))
 }
 
 fn type_name() -> String {
@@ -235,14 +258,7 @@ impl Rewriter<'_> {
                 if let Some(name) = looked_up(subject, "regclass")
                     && (constant(name).is_none() || name_of(subject).is_some()) =>
             {
-                let bare = |name: &str| name.to_lowercase().replace('"', "").replace("public.", "");
-                let known =
-                    self.relations().map(|(oid, name, _)| format!(",'{oid}',{}", bare(&name))).join("");
-                let sql = format!(
-                    r#"CASE WHEN $1::text ~* '^("?pg_|[0-9]{{1,4}}$)'
-                       OR replace(replace(lower($1::text), '"', ''), 'public.', '') IN ('0'{known}) THEN true END"#
-                );
-                (sql, name)
+                (format!("CASE WHEN {} THEN true END", self.is_a_relation()), name)
             }
             _ => return Ok(()),
         };
@@ -250,10 +266,24 @@ impl Rewriter<'_> {
         Ok(())
     }
 
+    /// Whether `$1` is the name or the number of a table or view.
+    fn is_a_relation(&self) -> String {
+        let bare = |name: &str| name.to_lowercase().replace('"', "").replace("public.", "");
+        let known = self.relations().map(|(oid, name, _)| format!(",'{oid}',{}", bare(&name))).join("");
+        format!(
+            r#"$1::text ~* '^("?pg_|[0-9]{{1,4}}$)'
+               OR replace(replace(lower($1::text), '"', ''), 'public.', '') IN ('0'{known})"#
+        )
+    }
+
     /// Its operands have been rewritten.
     pub(super) fn expr(&mut self, expr: &mut Expr) -> Result<(), SqlError> {
         let (sql, operands) = match &mut *expr {
-            Expr::Subquery(query) if empty::is_empty(query) => (Some("NULL".into()), Vec::new()),
+            Expr::Subquery(query)
+                if empty::is_empty(query) || empty::is_array_of_nothing(query, &self.empty_ctes) =>
+            {
+                (Some("NULL".into()), Vec::new())
+            }
             Expr::Function(call) if matches!(&call.args, FunctionArguments::Subquery(rows) if empty::is_empty(rows)) => {
                 (call.name.to_string().eq_ignore_ascii_case("array").then(|| "'{}'".into()), Vec::new())
             }
@@ -361,9 +391,31 @@ impl Rewriter<'_> {
                 "{} || CASE WHEN $2::int >= 4 THEN '(' || ($2::int - 4) / 65536 || ',' || ($2::int - 4) % 65536 || ')' ELSE '' END",
                 type_name()
             ),
-            ("quote_ident", _) => format!(
-                r#"CASE WHEN $1 ~ '^[a-z_][a-z0-9_]*$' AND $1 !~ '^({RESERVED})$' THEN $1 ELSE '"' || replace($1, '"', '""') || '"' END"#
-            ),
+            ("quote_ident", _) => quote_ident(),
+            ("format", Some(pattern)) => formatted(&pattern)?,
+            ("format", None) => return Err(SqlError::unsupported("a format that is not a constant")),
+            (
+                "has_table_privilege"
+                | "has_any_column_privilege"
+                | "has_schema_privilege"
+                | "has_database_privilege",
+                _,
+            ) if let count @ (2 | 3) = arguments.len() => {
+                let exists = match name {
+                    "has_schema_privilege" => {
+                        "$1::text IN ('public', 'pg_catalog', 'information_schema', '2200', '11', '13000')"
+                            .into()
+                    }
+                    "has_database_privilege" => "$1::text IN ('shardcount', '1')".into(),
+                    _ => self.is_a_relation(),
+                };
+                // The catalog is the same for every token, and so tells of the rights that all have.
+                let subject = format!("${}::text", count - 1);
+                format!(
+                    "CASE WHEN {} THEN lower(${count}::text) ~ '(^|,) *(select|usage|connect) *(,|$)' END",
+                    exists.replace("$1::text", &subject)
+                )
+            }
             ("to_regclass", Some(table)) => self.table_oid(&table).unwrap_or("NULL::bigint".into()),
             ("pg_get_viewdef", name) => {
                 let listed = crate::syntax::Listed::new(self.tables);
@@ -376,10 +428,6 @@ impl Rewriter<'_> {
                 let subject = name.and_then(|name| self.table_oid(&name)).unwrap_or("$1".into());
                 format!("CASE {subject} WHEN 0 THEN NULL::text {cases}END")
             }
-            ("pg_size_pretty", _) => match arguments {
-                [size] if name_of(size).is_some_and(|name| SIZES.contains(&&*name)) => "NULL::text".into(),
-                _ => return Ok(None),
-            },
             ("pg_table_is_visible", _) => is_visible(self.relations().map(|(oid, ..)| oid)),
             ("pg_type_is_visible", _) => is_visible(std::iter::empty()),
             ("to_regtype", Some(ty)) => type_oid(&ty),
@@ -403,7 +451,8 @@ impl Rewriter<'_> {
         match &parts(name).iter().map(String::as_str).collect_vec()[..] {
             [digits] if digits.parse::<u32>().is_ok() => Some((*digits).into()),
             // Only ever compared with the columns of empty tables.
-            ["pg_catalog", _] | ["pg_class"] => Some("0".into()),
+            ["pg_catalog", _] => Some("0".into()),
+            [name] if written(name).is_some() && self.id_of(name).is_none() => Some("0".into()),
             [name] | ["public", name] => {
                 let name = quoted(name);
                 self.relations().find(|(_, listed, _)| *listed == name).map(|(oid, ..)| oid.to_string())

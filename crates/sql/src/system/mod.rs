@@ -30,9 +30,14 @@ const MAX_WRITTEN_BYTES: usize = 1 << 20;
 
 /// Whether a statement may have anything to rewrite.
 pub(crate) fn is_named_in(tokens: &[TokenWithSpan]) -> bool {
-    tokens.iter().any(|next| {
+    tokens.iter().enumerate().any(|(place, next)| {
         let Token::Word(word) = &next.token else { return false };
         let name = word.value.to_ascii_lowercase();
+        // It is also a common name of a column.
+        if name == "format" {
+            let after = tokens[place + 1..].iter().find(|it| !matches!(it.token, Token::Whitespace(_)));
+            return after.is_some_and(|it| it.token == Token::LParen);
+        }
         name.starts_with("pg_")
             || name == "information_schema"
             || word.keyword == Keyword::COLLATE
@@ -152,6 +157,7 @@ impl VisitorMut for Rewriter<'_> {
     /// A column is named after the function that the client wrote.
     fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<SqlError> {
         self.were_one_group.push(empty::is_one_group(select, None));
+        self.functions_of_types(select);
         for item in &mut select.projection {
             if let SelectItem::UnnamedExpr(expr) = item {
                 let alias = Ident::with_quote('"', default_name(expr));

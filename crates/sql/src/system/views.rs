@@ -1,10 +1,14 @@
 //! The system tables: views in `views.sql`, over lists that are written out from the catalog.
 
-use datafusion::sql::sqlparser::ast::{Ident, TableAlias, TableFactor};
+use std::ops::ControlFlow::{Break, Continue};
+
+use datafusion::sql::sqlparser::ast::{
+    Ident, JoinConstraint, JoinOperator, Select, TableAlias, TableFactor, visit_expressions,
+};
 use itertools::Itertools;
 use layout::{SqlView, Table, TableId, Type};
 
-use super::functions::RESERVED;
+use super::functions::{RESERVED, is_regproc};
 use super::{Rewriter, quoted};
 use crate::SqlError;
 use crate::syntax::folded;
@@ -13,18 +17,25 @@ use crate::syntax::folded;
 const FIRST_OID: u64 = 16_384;
 
 /// The number of each type that a client can meet, its array's, and its short and long name.
-pub(super) const TYPES: [(u32, u32, &str, &str); 12] = [
+pub(super) const TYPES: [(u32, u32, &str, &str); 19] = [
     (16, 1000, "bool", "boolean"),
     (19, 1003, "name", "name"),
     (20, 1016, "int8", "bigint"),
     (21, 1005, "int2", "smallint"),
     (23, 1007, "int4", "integer"),
     (25, 1009, "text", "text"),
+    (26, 1028, "oid", "oid"),
+    (650, 651, "cidr", "cidr"),
+    (700, 1021, "float4", "real"),
     (701, 1022, "float8", "double precision"),
+    (869, 1041, "inet", "inet"),
+    (1042, 1014, "bpchar", "character"),
     (1043, 1015, "varchar", "character varying"),
     (1082, 1182, "date", "date"),
+    (1083, 1183, "time", "time without time zone"),
     (1114, 1115, "timestamp", "timestamp without time zone"),
     (1184, 1185, "timestamptz", "timestamp with time zone"),
+    (1186, 1187, "interval", "interval"),
     (1700, 1231, "numeric", "numeric"),
 ];
 
@@ -33,23 +44,30 @@ fn length(ty: u32) -> i32 {
     match TYPES.iter().find(|(oid, ..)| *oid == ty).map_or("", |(_, _, name, _)| name) {
         "bool" => 1,
         "int2" => 2,
-        "int4" | "date" => 4,
-        "int8" | "float8" | "timestamp" | "timestamptz" => 8,
+        "int4" | "oid" | "float4" | "date" => 4,
+        "int8" | "float8" | "time" | "timestamp" | "timestamptz" => 8,
+        "interval" => 16,
         "name" => 64,
         _ => -1,
     }
 }
 
 /// With its category, and how the names of its functions of input and output begin. Drivers know a type by those.
-fn row_of_type(&(oid, array, name, _): &(u32, u32, &str, &str)) -> String {
+/// Its array's row follows.
+fn rows_of_type(&(oid, array, name, _): &(u32, u32, &str, &str)) -> [String; 2] {
     let (category, joint) = match name {
         "bool" => ('B', ""),
-        "date" | "timestamp" | "timestamptz" => ('D', "_"),
-        "name" | "text" | "varchar" => ('S', ""),
+        "date" | "time" | "timestamp" | "timestamptz" => ('D', "_"),
+        "interval" => ('T', "_"),
+        "cidr" | "inet" => ('I', "_"),
+        "name" | "text" | "bpchar" | "varchar" => ('S', ""),
         "numeric" => ('N', "_"),
         _ => ('N', ""),
     };
-    format!("{oid},{array},'{name}',{},'{category}','{name}{joint}'", length(oid))
+    [
+        format!("{oid},{array},0,'{name}',{},'{category}','{name}{joint}'", length(oid)),
+        format!("{array},0,{oid},'_{name}',-1,'A','array_'"),
+    ]
 }
 
 /// Clients keep it in a signed integer of 32 bits. The divisor is a prime, since a `recover` adds powers of two to the ids.
@@ -113,7 +131,11 @@ fn columns_of_view(view: &SqlView) -> impl Iterator<Item = String> {
     })
 }
 
-fn written(name: &str) -> Option<&'static str> {
+fn alias_of(name: &str) -> TableAlias {
+    TableAlias { explicit: true, name: Ident::with_quote('"', name), columns: Vec::new(), at: None }
+}
+
+pub(super) fn written(name: &str) -> Option<&'static str> {
     let (_, rest) = include_str!("views.sql").split_once(&format!("\nCREATE VIEW {name} AS"))?;
     Some(rest.split_once(';')?.0)
 }
@@ -134,7 +156,7 @@ impl Rewriter<'_> {
         tables.chain(self.tables.all_views().into_iter().map(|view| (oid(view.id), quoted(&view.name), 'v')))
     }
 
-    fn id_of(&self, name: &str) -> Option<TableId> {
+    pub(super) fn id_of(&self, name: &str) -> Option<TableId> {
         self.tables.table(name).map(|table| table.id).or_else(|| self.tables.view(name).map(|view| view.id))
     }
 
@@ -151,9 +173,9 @@ impl Rewriter<'_> {
                 list("oid, place, name, type, modifier, nullable, length", "0,0,'',0,0,true,0", rows)
             }
             "pg_shardcount_types" => list(
-                "oid, array_oid, name, length, category, stem",
-                "0,0,'',0,'',''",
-                TYPES.iter().map(row_of_type),
+                "oid, array_oid, element, name, length, category, stem",
+                "0,0,0,'',0,'',''",
+                TYPES.iter().flat_map(rows_of_type),
             ),
             "pg_shardcount_settings" => {
                 let row = |(name, value): (&String, &String)| {
@@ -179,6 +201,29 @@ impl Rewriter<'_> {
         })
     }
 
+    /// Npgsql tells an array by joining `pg_proc` to the column of `pg_type` that names its function of input. Such a join reads
+    /// the list of those functions, since `pg_proc` itself must stay empty: see [`super::empty`].
+    pub(super) fn functions_of_types(&self, select: &mut Select) {
+        const PG_PROC: &str = "pg_proc";
+        for join in select.from.iter_mut().flat_map(|item| &mut item.joins) {
+            if let JoinOperator::Join(on)
+            | JoinOperator::Inner(on)
+            | JoinOperator::Left(on)
+            | JoinOperator::LeftOuter(on) = &join.join_operator
+                && let JoinConstraint::On(on) = on
+                && let TableFactor::Table { name, alias, .. } = &mut join.relation
+                && matches!(&name.0[..], [only] if only.as_ident().is_some_and(|it| folded(it) == PG_PROC))
+                && !self.ctes.contains(PG_PROC)
+                && self.id_of(PG_PROC).is_none()
+                && visit_expressions(on, |it| if is_regproc(it) { Break(()) } else { Continue(()) })
+                    .is_break()
+            {
+                alias.get_or_insert_with(|| alias_of(PG_PROC));
+                *name = Ident::new("pg_shardcount_receivers").into();
+            }
+        }
+    }
+
     /// Writes a system table's definition in its place.
     pub(super) fn view(&mut self, factor: &mut TableFactor) -> Result<(), SqlError> {
         let TableFactor::Table { name, alias, args, sample, .. } = factor else { return Ok(()) };
@@ -190,9 +235,7 @@ impl Rewriter<'_> {
             return Ok(());
         }
         let Some(sql) = self.definition(&whole) else { return Ok(()) };
-        let name = Ident::with_quote('"', last);
-        let alias =
-            alias.take().unwrap_or(TableAlias { explicit: true, name, columns: Vec::new(), at: None });
+        let alias = alias.take().unwrap_or_else(|| alias_of(last));
         let subquery = self.parse(&sql, |parser| parser.parse_query())?;
         *factor =
             TableFactor::Derived { lateral: false, subquery, alias: Some(alias), sample: sample.take() };

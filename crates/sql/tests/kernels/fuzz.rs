@@ -7,7 +7,9 @@ use rand::prelude::*;
 use crate::tasks::{Data, Tasks};
 use crate::{hostile, plain};
 
-const NUMBERS: [&str; 10] = [
+const NUMBERS: [&str; 12] = [
+    "CAST(small AS DOUBLE)",
+    "CAST(big AS DOUBLE)",
     "small",
     "big",
     "other",
@@ -95,6 +97,34 @@ fn query(data: &Data, random: &mut StdRng) -> Aggregation {
     let top = Top { order, limit: random.random_range(0..6), with_ties: random.random() };
     let wanted = Wanted { top: random.random_bool(0.4).then_some(top), ..Wanted::default() };
     Aggregation { table: data.table.id, filter: some(random, &TESTS, 2), keys, aggregates, wanted }
+}
+
+#[test]
+fn leaving_out_groups_with_few_rows_changes_no_top_of_distinct_counts() {
+    for seed in 0..300 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let data = hostile::data(random, 3000);
+        let mut any = |of: &[&'static str]| *of.choose(random).unwrap();
+        let keys = vec![data.parse(any(&["small", "name", "big % 100", "small / 3 * (small % 5)"]))];
+        let count = data.aggregate(Function::CountDistinct, any(&["name", "other", "small", "ratio"]));
+        let filter = Some(any(&["", "flag"])).filter(|sql| !sql.is_empty()).map(|sql| data.parse(sql));
+        let aggregates = vec![data.aggregate(Function::CountDistinct, "flag"), Aggregate { filter, ..count }];
+        let order = vec![Sort { column: 2, descending: true, nulls_first: false }];
+        let top = Top { order, limit: random.random_range(0..12), with_ties: random.random() };
+        let wanted = Wanted { top: Some(top), ..Wanted::default() };
+        let query = Aggregation { table: data.table.id, filter: Vec::new(), keys, aggregates, wanted };
+        let finished = Tasks::run(&data, &query, 1 + seed as usize % 5, seed).0.unwrap();
+        plain::check(&query, &finished, &plain::answer(&data, &query).unwrap());
+
+        // The third column of the table has the type of the third of the answer.
+        let least = random.random_range(0..40);
+        let wanted = Wanted { having: Some(data.parse(&format!("big > {least}"))), ..Wanted::default() };
+        let all = Aggregation { wanted: Wanted::default(), ..query };
+        let run = |query: &Aggregation| Tasks::run(&data, query, 3, seed).0.unwrap();
+        let mut counts = plain::values(&run(&all).columns[2]);
+        counts.retain(|count| *count > plain::Value::Number(least));
+        assert_eq!(plain::values(&run(&Aggregation { wanted, ..all }).columns[2]), counts);
+    }
 }
 
 #[test]

@@ -5,6 +5,7 @@ mod expressions;
 mod functions;
 mod fuzz;
 mod hostile;
+mod memos;
 mod plain;
 mod rounds;
 mod screening;

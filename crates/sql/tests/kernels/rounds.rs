@@ -59,7 +59,7 @@ fn run(data: &Data, query: &Aggregation, tasks: usize) -> Traffic {
 }
 
 #[test]
-fn skewed_top_k_takes_two_rounds_and_few_bytes() {
+fn skewed_top_k_takes_at_most_two_rounds_and_few_bytes() {
     let data = data(300_000, 1, |random, _| (zipf(random), Some(random.random_range(-20..100))));
     for (key, function, argument) in [
         ("k", Function::Sum, "v"),
@@ -68,7 +68,36 @@ fn skewed_top_k_takes_two_rounds_and_few_bytes() {
         ("k", Function::Max, "k * v"),
     ] {
         let traffic = run(&data, &top(query(&data, &[key], &[(function, argument)]), 20, true, true), 4);
-        assert!(traffic.rounds == 2 && traffic.bytes < 80_000, "{traffic:?}");
+        assert!(traffic.rounds <= 2 && traffic.bytes < 80_000, "{traffic:?}");
+    }
+}
+
+#[test]
+fn a_top_takes_a_second_round_just_if_some_task_has_not_settled_a_winner() {
+    // Key -1 wins by one row. The other tasks have a few small rows of it, which must count too.
+    for (great, rounds) in [(1, 1), (1 << 40, 2)] {
+        let data = data(300_000, 9, |random, row| match row {
+            7 => (-1, Some(great)),
+            _ if row % 9_000 == 0 => (-1, Some(1)),
+            _ => (zipf(random), Some(random.random_range(0..100))),
+        });
+        let query = query(&data, &["k"], &[(Function::Sum, "v"), (Function::Count, "*")]);
+        assert_eq!(run(&data, &top(query, 20, true, true), 4).rounds, rounds);
+    }
+}
+
+#[test]
+fn an_exact_quantile_of_integers_with_a_long_tail_takes_two_rounds() {
+    let data = data(200_000, 10, |random, row| {
+        let value = if row % 1000 == 0 { random.random() } else { random.random_range(-90_000..150_000) };
+        (0, (row % 7 > 0).then_some(value))
+    });
+    for percent in [1, 30, 37, 50, 95] {
+        let q = Function::QuantileDisc(Fraction::new(percent, 2).unwrap());
+        assert!(run(&data, &query(&data, &[], &[(q, "v")]), 4).rounds <= 2, "{percent}");
+    }
+    for q in [0, 1].map(|end| Function::QuantileDisc(Fraction::new(end, 0).unwrap())) {
+        run(&data, &query(&data, &[], &[(q, "v")]), 4);
     }
 }
 

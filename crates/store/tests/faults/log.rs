@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use host::Disk;
 use layout::AppendId;
 use shardcount_store::{FragmentError, envelope};
 
@@ -103,4 +104,65 @@ async fn a_copy_that_was_never_synced_does_not_displace_a_later_one_that_was() {
 
     open(&disk).await.tidy().await.unwrap();
     assert_eq!(found_after_power_loss(&disk).await, [other.staged[0].append, sample.staged[0].append]);
+}
+
+fn small_pieces(count: usize) -> Sample {
+    Sample::new(1, 11, &vec![12; count])
+}
+
+#[tokio::test]
+async fn few_of_many_small_writes_make_the_log_longer_and_all_are_found() {
+    let (disk, sample, mut lengths) = (MemoryDisk::new(), small_pieces(400), Vec::new());
+    let store = open(&disk).await;
+    for staged in &sample.staged {
+        store.put(staged.clone()).await.unwrap();
+        lengths.push(disk.bytes_under("log"));
+    }
+    lengths.dedup();
+    assert!(lengths.len() < 72, "it grew {} times", lengths.len());
+    let mut appends = Vec::from_iter(sample.staged.iter().map(|staged| staged.append));
+    let mut found = found_after_power_loss(&disk).await;
+    appends.sort();
+    found.sort();
+    assert_eq!(found, appends);
+}
+
+#[tokio::test]
+async fn a_scrub_finds_that_a_segment_was_put_back_to_a_copy_of_the_same_length() {
+    let (disk, sample) = (MemoryDisk::new(), small_pieces(72));
+    let store = open(&disk).await;
+    for staged in &sample.staged[..71] {
+        store.put(staged.clone()).await.unwrap();
+    }
+    let copy = disk.after_power_loss(false);
+    store.put(sample.staged[71].clone()).await.unwrap();
+    store.extend(sample.id, |from| sample.entries.iter().copied().skip(from));
+    assert_eq!(store.verify(sample.id).await, Ok(()));
+    assert_eq!(copy.bytes_under("log"), disk.bytes_under("log"));
+    let copies = copy.names.lock().clone();
+    disk.names.lock().extend(copies);
+    assert_eq!(store.verify(sample.id).await, Err(FragmentError::Corrupt));
+}
+
+/// With zeros ahead of its records, an older copy is as long as the head.
+#[tokio::test]
+async fn no_piece_is_acknowledged_in_a_head_whose_place_a_copy_has_taken() {
+    for later in [0, 1, 2] {
+        let (disk, sample) = (MemoryDisk::new(), small_pieces(80));
+        let store = open(&disk).await;
+        for staged in &sample.staged[..70] {
+            store.put(staged.clone()).await.unwrap();
+        }
+        let copy = disk.after_power_loss(false);
+        for staged in &sample.staged[70..70 + later] {
+            store.put(staged.clone()).await.unwrap();
+        }
+        assert_eq!(copy.bytes_under("log"), disk.bytes_under("log"));
+        let copies = copy.names.lock().clone();
+        disk.names.lock().extend(copies);
+        let is_acknowledged = store.put(sample.staged[79].clone()).await.is_ok();
+        disk.sync_dir("").unwrap();
+        let is_found = found_after_power_loss(&disk).await.contains(&sample.staged[79].append);
+        assert_eq!((is_acknowledged, is_found), (later > 0, later > 0), "{later} pieces after the copy");
+    }
 }

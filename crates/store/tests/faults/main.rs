@@ -10,6 +10,7 @@ mod read_errors;
 mod receipts;
 mod register;
 mod sample;
+mod strings;
 mod versions;
 
 use layout::{ColumnId, Digest, Lane, Slot, Snapshot, StripeName};

@@ -44,7 +44,7 @@ async fn receipts_that_could_not_be_written_are_still_told_and_are_written_later
     let (disk, noted) = (MemoryDisk::new(), [receipt(AppendId(1), 1, 5)]);
     let store = open(&disk).await;
     disk.fail_after(0);
-    assert!(!store.write_receipt(noted[0]).await);
+    store.note_receipts(noted);
     assert!(store.sync_receipts().await.is_err());
     disk.fail_after(i64::MAX);
     assert_eq!(all(&store).await, noted);
@@ -92,11 +92,35 @@ async fn those_of_an_earlier_process_can_be_spared_and_no_file_is_left_in_the_en
 }
 
 #[tokio::test]
-async fn a_receipt_that_was_waited_for_outlasts_the_process() {
-    let (disk, noted) = (MemoryDisk::new(), receipt(AppendId(1), 1, 5));
-    assert!(open(&disk).await.write_receipt(noted).await);
-    assert!(disk.bytes_under("receipts") > 0);
-    assert_eq!(all(&open(&disk).await).await, [noted]);
+async fn a_receipt_that_was_put_outlasts_the_power_and_its_segment_wherever_that_fails() {
+    let noted = receipt(AppendId(1), 1, 5);
+    for steps in 0.. {
+        let disk = MemoryDisk::new();
+        let store = open(&disk).await;
+        store.put_receipts(vec![noted]).await.unwrap();
+        assert_eq!(all(&open(&disk.after_power_loss(false)).await).await, [noted]);
+        disk.fail_after(steps);
+        _ = store.tidy().await;
+        for torn in [false, true] {
+            assert_eq!(all(&open(&disk.after_power_loss(torn)).await).await, [noted], "after {steps} steps");
+        }
+        if disk.bytes_under("log") == 0 {
+            break;
+        }
+        assert!(steps < 100, "a segment with nothing but receipts is never freed");
+    }
+}
+
+#[tokio::test]
+async fn receipts_and_the_pieces_around_them_are_found_in_one_segment() {
+    let (disk, sample, noted) = (MemoryDisk::new(), Sample::new(1, 3, &[5, 7]), receipt(AppendId(1), 1, 5));
+    let store = open(&disk).await;
+    let (put, receipted) = tokio::join!(store.put(sample.staged[0].clone()), store.put_receipts(vec![noted]));
+    put.and(receipted).unwrap();
+    store.put(sample.staged[1].clone()).await.unwrap();
+    assert_eq!(disk.bytes_under("receipts"), 0, "the log's sync is the only one");
+    let store = open(&disk.after_power_loss(false)).await;
+    assert_eq!((store.staged().count(), all(&store).await), (2, vec![noted]));
 }
 
 #[tokio::test]

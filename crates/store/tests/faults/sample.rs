@@ -7,7 +7,7 @@ use layout::*;
 use shardcount_store::{BatchId, FragmentError, Provenance, Staged, Store};
 
 pub struct Sample {
-    id: StripeId,
+    pub id: StripeId,
     pub entries: Vec<Entry>,
     pub staged: Vec<Staged>,
 }

@@ -8,12 +8,14 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::index::WordIndex;
 
 /// The length of an IPv6 address with its mark. Most entries are those, and they are copied and compared with no call.
-const ADDRESS_BYTES: usize = 17;
+pub(super) const ADDRESS_BYTES: usize = 17;
 
 #[inline]
-fn are_equal(a: &[u8], b: &[u8]) -> bool {
+pub(super) fn are_equal(a: &[u8], b: &[u8]) -> bool {
     match (<&[u8; ADDRESS_BYTES]>::try_from(a), <&[u8; ADDRESS_BYTES]>::try_from(b)) {
-        (Ok(a), Ok(b)) => a == b,
+        (Ok([a, of_a @ ..]), Ok([b, of_b @ ..])) => {
+            (a == b) & (u128::from_le_bytes(*of_a) == u128::from_le_bytes(*of_b))
+        }
         _ => a == b,
     }
 }
@@ -101,6 +103,11 @@ pub(crate) trait Namer {
     fn names_of_records(&mut self, addresses: Vec<[u8; ADDRESS_BYTES]>) -> Vec<i64> {
         self.names(&Heap::of_records(addresses))
     }
+
+    /// For entries that will not be shown again, though their names will be used.
+    fn lasting_names(&mut self, entries: &Heap) -> Vec<i64> {
+        self.names(entries)
+    }
 }
 
 /// For sketches, which never need the value back.
@@ -173,6 +180,20 @@ impl Namer for Interner {
     fn names(&mut self, entries: &Heap) -> Vec<i64> {
         self.name_by(entries, xxh3_64_with_seed, 0)
     }
+
+    /// The same steps, with no call and no length for each entry.
+    fn names_of_records(&mut self, addresses: Vec<[u8; ADDRESS_BYTES]>) -> Vec<i64> {
+        let (hashes, mut numbers) = (Vec::from_iter(addresses.iter().map(|it| xxh3_64(it))), Vec::new());
+        for fresh in self.index.get_or_insert_with(WordIndex::hashed).number(&hashes, &mut numbers) {
+            self.heap.push(&addresses[fresh as usize]);
+        }
+        let names = Vec::from_iter(numbers.into_iter().map(|number| !i64::from(number)));
+        let is_kept = |(&name, address): (&i64, &[u8; ADDRESS_BYTES])| {
+            are_equal(self.heap.get(name).unwrap_or_default(), address)
+        };
+        let have_no_clash = names.iter().zip(&addresses).fold(true, |all, each| all & is_kept(each));
+        if have_no_clash { names } else { self.names(&Heap::of_records(addresses)) }
+    }
 }
 
 #[cfg(test)]
@@ -188,5 +209,18 @@ mod tests {
         let names = interner.name_by(&entries, |bytes, attempt| bytes.len() as u64 + attempt, 0);
         assert!(names.iter().map(|&name| interner.heap.get(name).unwrap()).eq(entries.iter()));
         assert_eq!(interner.heap.len(), 4);
+    }
+
+    #[test]
+    fn an_address_has_one_name_however_it_is_shown_and_whoever_has_its_hash() {
+        let (mut interner, addresses) = (Interner::default(), [1, 2, 1, 3].map(|byte| [byte; ADDRESS_BYTES]));
+        let mut usurper = Heap::default();
+        usurper.push(b"other");
+        interner.name_by(&usurper, |_, _| xxh3_64(&[3; ADDRESS_BYTES]), 0);
+        for len in [3, 4] {
+            let names = interner.names_of_records(addresses[..len].to_vec());
+            assert_eq!(names, [-2, -3, -2, -4][..len]);
+            assert_eq!(names, interner.names(&Heap::of_records(addresses[..len].to_vec())));
+        }
     }
 }

@@ -160,6 +160,11 @@ impl Fingerprints {
         (hash >> 48) as u16
     }
 
+    /// The greatest that has this one.
+    pub fn last_hash(fingerprint: u16) -> u64 {
+        u64::from(fingerprint) << 48 | u64::MAX >> 16
+    }
+
     /// `hashes` is asked for few at a time, so that they stay in the cache.
     pub fn get(&self, len: usize, hashes: impl Fn(Range<usize>) -> Vec<u64>) -> &[u16] {
         const AT_ONCE: usize = 2048;

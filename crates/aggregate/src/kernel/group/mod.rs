@@ -4,6 +4,7 @@ mod heap;
 mod index;
 mod keys;
 mod numberer;
+mod witness;
 
 use std::sync::Arc;
 
@@ -16,6 +17,7 @@ pub(crate) use self::heap::{Hasher, Heap, Interner, Namer};
 pub use self::keys::Keys;
 pub(crate) use self::keys::{ANSWER_BYTES, Column, Fingerprints, Union};
 pub(crate) use self::numberer::Numberer;
+pub(crate) use self::witness::Witness;
 use crate::kernel::batch::{Program, repeat_runs};
 use crate::{Batch, Result};
 

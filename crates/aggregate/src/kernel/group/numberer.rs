@@ -116,6 +116,11 @@ impl Numberer {
         self.len
     }
 
+    /// Whether it finds its tuples by hashing, and not in an array.
+    pub fn is_hashed(&self) -> bool {
+        !matches!(&self.index, Index::Packed(index) if index.is_direct())
+    }
+
     pub fn bytes(&self) -> usize {
         let index = match &self.index {
             Index::Packed(index) => index.bytes(),

@@ -48,7 +48,10 @@ impl Scanned {
         let (weights, mut blocks) = (sorted.weights(job), Vec::new());
         let mut bytes = Vec::with_capacity(weights.total() as usize / USUAL_PACKING);
         for (run, _) in weights.cut(BLOCK_WEIGHT) {
-            bytes = postcard::to_extend(&sorted.take(run), bytes).map_err(|_| Error::Mismatch)?;
+            let block = sorted.take(run);
+            // One bucket may have all the strings. Growing after those have been written would copy them once more.
+            bytes.reserve(block.bytes() + BLOCK_WEIGHT as usize);
+            bytes = postcard::to_extend(&block, bytes).map_err(|_| Error::Mismatch)?;
             blocks.push((run, bytes.len().try_into().map_err(|_| Error::TooLarge)?));
         }
         let weights = postcard::to_stdvec(&weights).map_err(|_| Error::Mismatch)?.into();

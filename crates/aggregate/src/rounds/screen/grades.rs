@@ -11,6 +11,7 @@ use layout::Table;
 use pack::{Packed, Skew};
 use serde::{Deserialize, Serialize};
 
+use super::tracker::UNBOUNDED;
 use crate::kernel::batch::Program;
 use crate::kernel::group::Hasher;
 use crate::kernel::words::indices;
@@ -20,12 +21,13 @@ use crate::{Batch, Error, Result};
 /// By grade. Rows of the last are always read, so they weigh nothing.
 const WEIGHTS: [u8; 5] = [1, 4, 16, 64, 0];
 const LAST_STEP: u32 = WEIGHTS.len() as u32 - 2;
-/// The rows, of a thousand, that should be worth more than the unit. From 100 to 250 the bytes are much the same.
-const OVER_THE_UNIT: usize = 140;
+/// The rows, of a thousand, that should be worth more than the unit. From 70 to 200 the bytes are much the same.
+const OVER_THE_UNIT: usize = 100;
 /// The bits of a unit's mantissa that are kept. With all of them it would be one row's value.
 const UNIT_BITS: u32 = 3;
 /// Gaps are counted up to this length, to choose their code.
 const COUNTED_GAPS: usize = 256;
+const MARKS_AT_ONCE: usize = 1024;
 
 /// The grades of a task's rows, in order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -38,27 +40,68 @@ pub struct Grades {
     pub(super) looseness: f32,
 }
 
-impl Grades {
-    /// The weight of each of so many `rows`, and those of them that have no bound.
-    pub(super) fn weights(&self, rows: usize) -> Result<(Vec<u8>, Vec<u32>)> {
-        if self.gaps.len() != self.steps.len() || self.gaps.len() > rows {
+/// Tells the weights of a task's rows, some at a time. Without grades, each is 1.
+pub(super) struct Weigher<'g> {
+    grades: Option<&'g Grades>,
+    /// Some of the rows over the unit, counted from the task's first, and their steps.
+    marked: Vec<u32>,
+    steps: Vec<u32>,
+    /// So many of those have been told, and so many have been unpacked in all.
+    used: usize,
+    unpacked: usize,
+    /// So many rows have been told.
+    rows: usize,
+}
+
+impl<'g> Weigher<'g> {
+    pub fn new(grades: Option<&'g Grades>) -> Result<Self> {
+        if grades.is_some_and(|grades| grades.gaps.len() != grades.steps.len()) {
             return Err(Error::Mismatch);
         }
-        let (mut weights, mut marked, mut steps, mut next) =
-            (vec![WEIGHTS[0]; rows], Vec::new(), Vec::new(), 0);
-        self.gaps.decode_narrow(0..self.gaps.len(), &mut marked);
-        self.steps.decode_narrow(0..self.steps.len(), &mut steps);
-        for (gap, &step) in marked.iter_mut().zip(&steps) {
-            let row = next + *gap as usize;
-            let (Some(weight), Some(&its)) = (weights.get_mut(row), WEIGHTS[1..].get(step as usize)) else {
-                return Err(Error::Mismatch);
-            };
-            (*weight, *gap, next) = (its, row as u32, row + 1);
+        Ok(Self { grades, marked: Vec::new(), steps: Vec::new(), used: 0, unpacked: 0, rows: 0 })
+    }
+
+    /// Makes `weights` those of the next `rows`.
+    pub fn next(&mut self, rows: usize, weights: &mut Vec<i32>) -> Result<()> {
+        const BY_STEP: [i32; 4] = [WEIGHTS[1] as i32, WEIGHTS[2] as i32, WEIGHTS[3] as i32, UNBOUNDED];
+        weights.clear();
+        weights.resize(rows, WEIGHTS[0].into());
+        let first = self.rows;
+        self.rows += rows;
+        while self.used < self.marked.len() || self.unpack() {
+            let (marked, steps) = (&self.marked[self.used..], &self.steps[self.used..]);
+            let here = marked.partition_point(|&row| (row as usize) < self.rows);
+            for (&row, &step) in marked[..here].iter().zip(steps) {
+                let weight = weights.get_mut((row as usize).wrapping_sub(first)).ok_or(Error::Mismatch)?;
+                *weight = BY_STEP[step as usize % BY_STEP.len()];
+            }
+            self.used += here;
+            if here < marked.len() {
+                break;
+            }
         }
-        Ok((
-            weights,
-            indices(&steps, |step| step == LAST_STEP).iter().map(|&at| marked[at as usize]).collect(),
-        ))
+        Ok(())
+    }
+
+    /// Says whether there were more.
+    fn unpack(&mut self) -> bool {
+        let Some(grades) = self.grades.filter(|grades| self.unpacked < grades.gaps.len()) else {
+            return false;
+        };
+        let (range, mut last) = (
+            self.unpacked..grades.gaps.len().min(self.unpacked + MARKS_AT_ONCE),
+            self.marked.last().map_or(u32::MAX, |&row| row),
+        );
+        (self.used, self.unpacked) = (0, range.end);
+        self.marked.clear();
+        self.steps.clear();
+        grades.gaps.decode_narrow(range.clone(), &mut self.marked);
+        grades.steps.decode_narrow(range, &mut self.steps);
+        for gap in &mut self.marked {
+            last = last.wrapping_add(gap.wrapping_add(1));
+            *gap = last;
+        }
+        true
     }
 }
 

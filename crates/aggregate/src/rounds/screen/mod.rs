@@ -1,25 +1,33 @@
-//! A top-k in which most rows never get a group number, for keys and a measure that are on different peers.
+//! A top-k in which most keys never get a group number.
 //!
-//! 1. The measure's holder gives each row a *grade*, which bounds its value. Most rows have the lowest ([`grades`]).
-//! 2. The keys' holder adds up those bounds in *pools*, by a hash of the key. It lets through all rows of the heaviest
-//!    pools, and the few rows whose values have no bound ([`pools`]).
-//! 3. Those rows are numbered and measured as usual. The groups of the heaviest pools are then complete. Any other scores
-//!    at most what its rows here do, plus the bounds of those that were left *unread*.
+//! Each row has a *weight*, which bounds what it adds to its group's score. One pass over the keys finds the heavy ones,
+//! and bounds all others in *pools* ([`tracker`]). The rows that only add to a bound are left *unread*.
 //!
-//! That is all that [`leaders`](super::leaders) needs of a task. Only complete groups are ever fetched: one that is not
-//! complete takes another pass, which lets through just its pool. So what is screened, and how, decides only the cost.
+//! - Where the measures are [`beside`] the keys, the weights come from the values, and the same pass takes the measures.
+//! - Where they are [`apart`], their holder first gives each row a *grade* ([`grades`]). Then it measures the rows of
+//!   the likely winners, and the few whose values have no bound.
+//!
+//! Either way a group is *complete*, or scores at most what its read rows do plus the weight of the others. That is all
+//! that [`leaders`](super::leaders) needs of a task. Only complete groups are ever fetched: one that is not complete takes
+//! another pass, which reads just its pool ([`pools`]). So what is screened, and how, decides only the cost.
 
+mod apart;
+mod beside;
 mod grades;
 mod pools;
+mod roster;
 pub(super) mod seeds;
+mod tracker;
 
 use std::borrow::Cow;
 
 use expr::{Expr, ValueType};
 use serde::{Deserialize, Serialize};
 
+pub use self::apart::{Chosen, Screen};
+pub use self::beside::{Skimmed, Skimmer};
 pub use self::grades::{Grader, Grades};
-pub use self::pools::{Passes, Pooled, Pools, Screen};
+pub use self::pools::{Passes, Pooled, Pooler, Pools};
 pub use self::seeds::Peek;
 use super::leaders::{Leaders, Ranking};
 use super::{Ask, Groups, Part, Question, Reply};
@@ -42,12 +50,31 @@ pub struct Depth {
     named: usize,
 }
 
-/// Which rows a [`Screen`] has left unread.
+/// Their weights add up within 31 bits, and their places fit 32.
+pub const MOST_SCREENED_ROWS: usize = 1 << 24;
+
+/// Which rows a pass for some pools has left unread.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Unread {
     /// None are of these.
     complete: Pools,
+    /// Only version 3 gave any.
     weights: Option<Weights>,
+}
+
+impl Unread {
+    pub fn all_but(complete: Pools) -> Self {
+        Self { complete, weights: None }
+    }
+}
+
+/// What is known of the rows that a bounding pass has left unread.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bounds {
+    /// None are of the groups with these hashes, which are in order.
+    #[serde(with = "crate::wire")]
+    complete: Vec<i64>,
+    weights: Weights,
 }
 
 /// The most that the unread rows of a key weigh, in the units of their grades.
@@ -62,14 +89,32 @@ pub(super) struct Weights {
     pub slack: u32,
 }
 
-/// What a task has found: the groups of all its rows, or of those that a [`Screen`] let through.
+/// What a task has found: the groups of all its rows, or of those that it has read.
 #[derive(Default)]
 pub struct Scanned {
     partial: Partial,
-    /// With what a unit of weight is worth.
-    unread: Option<(Unread, f64)>,
-    /// See [`Ask::bounded`]. The weights say nothing of any other ranking.
-    bounded: Option<(usize, bool)>,
+    left: Option<Left>,
+}
+
+/// The unread rows.
+enum Left {
+    AllBut(Pools),
+    Bounded {
+        bounds: Bounds,
+        /// What a unit of weight is worth.
+        unit: f64,
+        /// See [`Ask::bounded`]. The weights say nothing of any other ranking.
+        ranking: Option<(usize, bool)>,
+    },
+}
+
+impl Left {
+    fn is_complete(&self, hash: u64) -> bool {
+        match self {
+            Self::AllBut(pools) => pools.contains(hash),
+            Self::Bounded { bounds, .. } => bounds.complete.binary_search(&(hash as i64)).is_ok(),
+        }
+    }
 }
 
 /// What keeps a [`Scanned`] from answering.
@@ -144,29 +189,39 @@ impl Ask {
 
 impl From<Partial> for Scanned {
     fn from(partial: Partial) -> Self {
-        Self { partial, unread: None, bounded: None }
+        Self { partial, left: None }
     }
 }
 
 impl Scanned {
-    /// Of rows that were screened for `ask`. `unit` is what a [`Grader`] said, or 1 for a count.
-    pub fn new(partial: Partial, unread: Option<Unread>, unit: f64, ask: &Ask) -> Self {
-        Self { partial, unread: unread.map(|unread| (unread, unit)), bounded: ask.bounded() }
+    /// Of the rows of some pools.
+    pub fn of_pools(partial: Partial, unread: Option<Unread>) -> Self {
+        Self { partial, left: unread.map(|unread| Left::AllBut(unread.complete)) }
+    }
+
+    /// Of rows that were screened for `ask`, with the bounds on the others and what a unit of their weight is worth.
+    pub fn bounded(partial: Partial, unread: Option<(Bounds, f64)>, ask: &Ask) -> Self {
+        Self {
+            partial,
+            left: unread.map(|(bounds, unit)| Left::Bounded { bounds, unit, ranking: ask.bounded() }),
+        }
     }
 
     pub fn bytes(&self) -> usize {
-        let of_weights = |it: &Weights| size_of_val(&it.hashes[..]) + size_of_val(&it.excesses[..]);
-        self.partial.bytes()
-            + self.unread.iter().flat_map(|(it, _)| &it.weights).map(of_weights).sum::<usize>()
+        let Some(Left::Bounded { bounds: Bounds { complete, weights }, .. }) = &self.left else {
+            return self.partial.bytes();
+        };
+        let of_weights = size_of_val(&weights.hashes[..]) + size_of_val(&weights.excesses[..]);
+        self.partial.bytes() + size_of_val(&complete[..]) + of_weights
     }
 
     /// Unless rows were left unread.
     pub(super) fn whole(&self) -> Option<&Partial> {
-        self.unread.is_none().then_some(&self.partial)
+        self.left.is_none().then_some(&self.partial)
     }
 
     pub(super) fn whole_mut(&mut self) -> Option<&mut Partial> {
-        self.unread.is_none().then_some(&mut self.partial)
+        self.left.is_none().then_some(&mut self.partial)
     }
 
     /// See [`Partial::for_pass`].
@@ -175,13 +230,15 @@ impl Scanned {
     }
 
     pub fn lack(&self, ask: &Ask) -> Lack {
-        let Some((Unread { complete, weights }, _)) = &self.unread else { return Lack::Nothing };
-        match ask.screening() {
-            Some(Screening::Bounding { .. }) if weights.is_some() && self.bounded == ask.bounded() => {
+        match (ask.screening(), &self.left) {
+            (_, None) => Lack::Nothing,
+            (Some(Screening::Bounding { .. }), Some(Left::Bounded { ranking, .. }))
+                if *ranking == ask.bounded() =>
+            {
                 Lack::Nothing
             }
-            Some(Screening::Only(_)) => {
-                ask.narrowed(|hash| !complete.contains(hash)).map_or(Lack::Nothing, Lack::Groups)
+            (Some(Screening::Only(_)), Some(left)) => {
+                ask.narrowed(|hash| !left.is_complete(hash)).map_or(Lack::Nothing, Lack::Groups)
             }
             _ => Lack::Everything,
         }
@@ -189,16 +246,19 @@ impl Scanned {
 
     /// Like [`Partial::answer`], but for the groups that it lacks.
     pub fn answer(&self, job: &Job, ask: &Ask) -> Result<Reply> {
-        let Some((Unread { complete, weights }, unit)) = &self.unread else {
-            return self.partial.answer(job, ask);
-        };
-        match (ask.screening(), ask, weights) {
-            (Some(Screening::Only(_)), ..) => match ask.narrowed(|hash| complete.contains(hash)) {
+        let Some(left) = &self.left else { return self.partial.answer(job, ask) };
+        match (ask.screening(), ask, left) {
+            (Some(Screening::Only(_)), ..) => match ask.narrowed(|hash| left.is_complete(hash)) {
                 Some(ask) => self.partial.answer(job, &ask),
                 None => Ok(Reply::default()),
             },
-            (Some(_), Ask::Part(Part { question: Question::Leaders(leaders), .. }), Some(weights)) => {
-                Reply::merge(vec![self.partial.answer(job, ask)?, leaders.of_unread(weights, *unit)?])
+            (
+                Some(_),
+                Ask::Part(Part { question: Question::Leaders(leaders), .. }),
+                Left::Bounded { bounds, unit, .. },
+            ) => {
+                let is_complete = |hash| left.is_complete(hash);
+                leaders.answer_with_unread(&self.partial, job, (&bounds.weights, *unit), is_complete)
             }
             _ => Err(crate::Error::Mismatch),
         }

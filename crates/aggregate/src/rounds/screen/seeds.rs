@@ -6,17 +6,18 @@
 use std::borrow::Cow;
 use std::sync::Arc;
 
-use expr::Expr;
+use expr::{Expr, ValueType};
 use layout::Table;
 
 use super::Depth;
 use crate::kernel::batch::Program;
-use crate::kernel::group::Hasher;
+use crate::kernel::group::{Hasher, Namer};
 use crate::kernel::words::mix;
 use crate::{Batch, Result};
 
-const POOL_BITS: u32 = 15;
-pub(super) const POOLS: usize = 1 << POOL_BITS;
+pub(super) const POOL_BITS: u32 = 15;
+/// The word of a key that is NULL.
+pub(super) const NULL: i64 = mix(1) as i64;
 
 #[inline]
 pub(super) fn pool_of(seed: i64) -> u16 {
@@ -41,23 +42,44 @@ impl Seeder {
         keys.iter().map(|key| Program::new(key, table)).collect::<Result<_>>().map(Self)
     }
 
-    pub fn seeds<'b>(&mut self, batch: &'b Batch) -> Result<Cow<'b, [i64]>> {
-        let mut seeds: Option<Cow<[i64]>> = None;
+    /// `namer` gives the words of a [`Hasher`].
+    pub fn show<'b>(&mut self, batch: &'b Batch, namer: &mut impl Namer) -> Result<Shown<'b>> {
+        let mut shown = Shown { columns: Vec::new(), joint: None, confounds_null: false };
         for key in &mut self.0 {
-            let mut words = key.words(batch, &mut Hasher)?;
+            let mut words = key.words(batch, namer)?;
+            if key.ty().fits_word() && !matches!(key.ty(), ValueType::SmallInt | ValueType::Int) {
+                shown.confounds_null |= words.values.contains(&NULL);
+            }
             if let Some(nulls) = &words.nulls {
                 let values = words.values.to_mut();
-                (!nulls.inner()).set_indices().for_each(|row| values[row] = mix(1) as i64);
+                (!nulls.inner()).set_indices().for_each(|row| values[row] = NULL);
             }
-            match &mut seeds {
-                None => seeds = Some(words.values),
-                Some(seeds) => {
-                    let rows = seeds.to_mut().iter_mut().zip(&*words.values);
-                    rows.for_each(|(seed, word)| *seed = hash_of(*seed) as i64 ^ word);
-                }
+            if !shown.columns.is_empty() {
+                let rows = shown.seeds().iter().zip(&*words.values);
+                shown.joint = Some(rows.map(|(&seed, word)| hash_of(seed) as i64 ^ word).collect());
             }
+            shown.columns.push(words.values);
         }
-        Ok(seeds.unwrap_or_else(|| vec![seed_of(0); batch.rows].into()))
+        if shown.columns.is_empty() {
+            shown.joint = Some(vec![seed_of(0); batch.rows]);
+        }
+        Ok(shown)
+    }
+}
+
+/// The keys of a batch.
+pub(super) struct Shown<'b> {
+    pub columns: Vec<Cow<'b, [i64]>>,
+    /// The seeds, unless they are the only column.
+    joint: Option<Vec<i64>>,
+    /// Some number may have the word of NULL.
+    pub confounds_null: bool,
+}
+
+impl Shown<'_> {
+    #[inline]
+    pub fn seeds(&self) -> &[i64] {
+        self.joint.as_deref().unwrap_or_else(|| &self.columns[0])
     }
 }
 
@@ -73,7 +95,7 @@ impl Peek {
     }
 
     pub fn add(&mut self, batch: &Batch) -> Result<()> {
-        self.seeds.extend_from_slice(&self.seeder.seeds(batch)?);
+        self.seeds.extend_from_slice(self.seeder.show(batch, &mut Hasher)?.seeds());
         Ok(())
     }
 

@@ -3,7 +3,7 @@
 //! Each field means what its standard says, unless the operator has declared something else for the exporter. No value
 //! decides what a field means. A delta of 0 gives way only to another delta, and a total of 0, which has never counted, to any field.
 
-use super::fields::{Field, Fields};
+use super::fields::{Field, Fields, whole_number};
 use crate::config::{CountsAre, Declared, OutgoingAre};
 use crate::count::{Count, Counts, Meaning};
 
@@ -14,7 +14,7 @@ const LAST_EVENTS: [u8; 2] = [2, 3];
 /// Of `biflowDirection` (RFC 5103, 6.3).
 const DESTINATION_BEGAN: u8 = 2;
 
-const NO_NEWS: Count = Count { value: 0, meaning: Meaning::Delta };
+const NO_NEWS: Count = Count::delta(0);
 
 /// A delta and its total.
 type Counter = [Field; 2];
@@ -79,8 +79,7 @@ impl Tally {
             (CountsAre::Standard, Some(false)) => Meaning::Update,
             (CountsAre::Totals, _) | (CountsAre::Standard, Some(true)) => total,
         };
-        let mut ends = [INITIATOR, RESPONDER]
-            .map(|end| end.map(|name| fields.number(&[name]).map(|value| Count { value, meaning })));
+        let mut ends = [INITIATOR, RESPONDER].map(|end| end.map(|name| first_of(fields, &[name], meaning)));
         if code(Field::BiflowDirection) == Some(DESTINATION_BEGAN) {
             ends.reverse();
         }
@@ -93,7 +92,7 @@ impl Tally {
         forward.counts = either(forward.counts, ends[0]);
 
         let totals = |fields: &Fields, counters: [Counter; 2]| {
-            counters.map(|[_, name]| fields.number(&[name]).map(|value| Count { value, meaning: total }))
+            counters.map(|[_, name]| first_of(fields, &[name], total))
         };
         let (own, replies) =
             if are_replies { (none, totals(fields, OUTGOING)) } else { (totals(fields, OUTGOING), none) };
@@ -107,9 +106,20 @@ impl Tally {
     }
 }
 
+/// The value that [`Fields::number`] takes.
+fn first_of(fields: &Fields, names: &[Field], meaning: Meaning) -> Option<Count> {
+    let value = fields.number(names)?;
+    if meaning == Meaning::Delta {
+        return Some(Count::delta(value));
+    }
+    let mut values = names.iter().filter_map(|&name| fields.bytes(name));
+    let field = values.find(|bytes| whole_number(bytes) == Some(value))?;
+    Some(Count { value, meaning, bits: 8 * field.len() as u8 })
+}
+
 /// A delta of 0 beside a total is that of an idle flow.
 fn count(fields: &Fields, [delta, total]: Counter, are: CountsAre, of_a_total: Meaning) -> Option<Count> {
-    let of = |names: &[Field], meaning| fields.number(names).map(|value| Count { value, meaning });
+    let of = |names: &[Field], meaning| first_of(fields, names, meaning);
     match are {
         CountsAre::Standard => of(&[delta], Meaning::Delta).or_else(|| of(&[total], of_a_total)),
         CountsAre::Deltas => of(&[delta, total], Meaning::Delta),
@@ -119,7 +129,7 @@ fn count(fields: &Fields, [delta, total]: Counter, are: CountsAre, of_a_total: M
 
 fn either(first: Counts, second: Counts) -> Counts {
     [0, 1].map(|unit| match (first[unit], second[unit]) {
-        (Some(Count { value: 0, meaning }), Some(other))
+        (Some(Count { value: 0, meaning, .. }), Some(other))
             if other.meaning == meaning || other.value > 0 && meaning != Meaning::Delta =>
         {
             Some(other)
@@ -131,8 +141,8 @@ fn either(first: Counts, second: Counts) -> Counts {
 /// Keeps what a record says beside a delta of 0.
 fn or_idle(counts: Counts, others: Counts) -> Counts {
     [0, 1].map(|unit| match (counts[unit], others[unit]) {
-        (Some(NO_NEWS), Some(Count { value: value @ 1.., .. })) => {
-            Some(Count { value, meaning: Meaning::Idle })
+        (Some(NO_NEWS), Some(other @ Count { value: 1.., .. })) => {
+            Some(Count { meaning: Meaning::Idle, ..other })
         }
         (count, _) => count,
     })

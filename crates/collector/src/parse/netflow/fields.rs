@@ -4,11 +4,15 @@ use std::net::IpAddr;
 
 pub use netflow_parser::variable_versions::ipfix::lookup::IANAIPFixField as Field;
 
+use crate::additions::{Element, Further};
+
 #[derive(Default)]
 pub struct Fields<'a> {
     pub forward: Vec<(Field, &'a [u8])>,
     /// Of the way back, in a record that covers both directions (RFC 5103).
     pub reverse: Vec<(Field, &'a [u8])>,
+    /// Those of vendors that the operator has asked for.
+    pub of_vendors: Vec<(Element, &'a [u8])>,
 }
 
 pub fn whole_number(bytes: &[u8]) -> Option<u64> {
@@ -38,6 +42,14 @@ impl Fields<'_> {
         v6.filter(|address| !address.is_unspecified()).or(v4).or(v6)
     }
 
+    pub fn further(&self, wanted: &[Element]) -> Further {
+        let bytes = |element: Element| match element.standard() {
+            Some(name) => self.bytes(name),
+            None => self.of_vendors.iter().find(|it| it.0 == element).map(|it| it.1),
+        };
+        wanted.iter().filter_map(|&element| Some((element, bytes(element)?.into()))).collect()
+    }
+
     pub fn in_interface(&self) -> Option<u32> {
         self.number(&[Field::IngressInterface, Field::IngressPhysicalInterface])
     }
@@ -47,6 +59,6 @@ impl Fields<'_> {
     }
 
     pub fn of_the_way_back(&self) -> Self {
-        Self { forward: self.reverse.clone(), reverse: Vec::new() }
+        Self { forward: self.reverse.clone(), ..Self::default() }
     }
 }

@@ -4,15 +4,18 @@ use std::net::IpAddr;
 
 use super::counts::{Tally, Way};
 use super::fields::{Field, Fields};
+use super::identity;
 use super::times::Times;
+use crate::additions::Element;
 use crate::changeover::Began;
-use crate::count::{Count, Meaning};
+use crate::count::{Count, Counts, Meaning};
 use crate::counters::Loss;
 use crate::dating::Supplied;
 use crate::parse::packet::{self, Layer};
 use crate::parse::{Arrival, Parsed};
 use crate::rate::Rate;
 use crate::record::{Content, Flow, Record, Time};
+use crate::wraps::{Report, Sighting, Total};
 
 const ETHERNET: u16 = 1;
 const EGRESS: u8 = 1;
@@ -35,8 +38,10 @@ fn next_hop(fields: &Fields) -> Option<IpAddr> {
 pub struct Reading<'a> {
     pub fields: &'a Fields<'a>,
     pub arrival: Arrival,
+    pub domain: u32,
     pub times: Times,
     pub rate: Option<Rate>,
+    pub wanted: &'a [Element],
 }
 
 impl Reading<'_> {
@@ -47,7 +52,7 @@ impl Reading<'_> {
             (
                 Some(Some(length)),
                 None
-                | Some(Count { value: 0, meaning: Meaning::Delta } | Count { meaning: Meaning::Idle, .. }),
+                | Some(Count { value: 0, meaning: Meaning::Delta, .. } | Count { meaning: Meaning::Idle, .. }),
             ) => {
                 tally.forward.counts = [length, 1].map(|count| Some(Count::delta(count)));
             }
@@ -59,14 +64,15 @@ impl Reading<'_> {
             vlan: back.number(&VLAN).filter(|&vlan| vlan != 0).or(flow.vlan),
             tos: tos(&back),
             next_hop: next_hop(&back),
+            further: back.further(self.wanted),
             ..flow.reversed()
         });
         if way_back.is_none() || tally.forward.counts.iter().any(Option::is_some) {
             flow.is_undeclared = tally.needs_a_declaration;
             flow.loss = tally.needs_a_declaration.then_some(Loss::Undeclared);
-            rows.push(self.row(flow, tally.forward, tally.tells_of_its_end));
+            rows.push(self.row(flow, tally.forward, false, tally.tells_of_its_end));
         }
-        rows.extend(way_back.map(|flow| self.row(flow, tally.reverse, tally.tells_of_its_end)));
+        rows.extend(way_back.map(|flow| self.row(flow, tally.reverse, true, tally.tells_of_its_end)));
     }
 
     fn flow(&self) -> Flow {
@@ -91,6 +97,7 @@ impl Reading<'_> {
                 .map(|code| code == EGRESS),
             tos: tos(fields),
             next_hop: next_hop(fields),
+            further: fields.further(self.wanted),
             ..Flow::default()
         }
     }
@@ -108,17 +115,44 @@ impl Reading<'_> {
         Some(frame_length.or(ip_length))
     }
 
-    fn row(&self, mut flow: Flow, way: Way, tells_of_its_end: bool) -> Parsed {
+    /// `None` unless a count may wrap, or is part of one that may.
+    fn sighting(&self, flow: &Flow, counts: Counts, is_reverse: bool, end: Time) -> Option<Box<Sighting>> {
+        let is_narrow = |count: &Count| count.bits < 64 && count.meaning != Meaning::Idle;
+        let meaning = counts.into_iter().flatten().find(is_narrow)?.meaning;
+        let [bytes, packets] = counts.map(|count| {
+            count
+                .filter(|count| count.meaning == meaning)
+                .map(|Count { value, bits, .. }| Total { value, bits })
+        });
+        let (fields, times) = (self.fields, &self.times);
+        let report = Report {
+            end: end.micros(),
+            packets,
+            bytes,
+            start: flow.started.map(Time::micros),
+            is_timed: times.duration.is_some(),
+            is_payload: fields.number::<u64>(&[Field::InitiatorOctets, Field::ResponderOctets]).is_some(),
+        };
+        if meaning == Meaning::Update && report.values() == [0; 2] {
+            return None;
+        }
+        let (identity, name) =
+            identity::of(fields, times, flow, (self.arrival.sender.ip(), self.domain), is_reverse);
+        Some(Box::new(Sighting::new(identity, name, report, meaning, self.rate)))
+    }
+
+    fn row(&self, mut flow: Flow, way: Way, is_reverse: bool, tells_of_its_end: bool) -> Parsed {
         let [bytes, packets] = way.outgoing.map(|count| count.map(Count::stored).transpose());
         (flow.reported_out_bytes, flow.reported_out_packets) = (bytes?, packets?);
         if !tells_of_its_end && way.counts.iter().flatten().any(|count| count.meaning == Meaning::Total) {
             flow.loss = Some(Loss::NoEnd);
         }
         flow.set_counts(way.counts, self.rate)?;
+        let time = Time::from_micros(self.times.end).ok_or(Loss::Malformed)?;
+        flow.sighting = self.sighting(&flow, way.counts, is_reverse, time);
         if flow.has_a_final_total() {
             flow.began = Began::of(self.times.age(), self.arrival.elapsed);
         }
-        let time = Time::from_micros(self.times.end).ok_or(Loss::Malformed)?;
         Ok(Record {
             time,
             supplied: Supplied::Nothing,

@@ -6,6 +6,7 @@
 mod counts;
 mod fields;
 mod flows;
+mod identity;
 mod message;
 mod rates;
 mod restart;
@@ -26,6 +27,7 @@ pub use self::rates::Claim;
 use self::stream::{Context, Stream};
 use super::sequence::{Missed, Numbered};
 use super::{Arrival, Parsed};
+use crate::additions::Element;
 use crate::counters::Loss;
 
 /// No further exporter is taken once so much is kept.
@@ -58,6 +60,9 @@ pub struct Exporters {
     pub has_news: bool,
     #[serde(skip)]
     pub missed: Missed,
+    /// The elements that the listener has in its `fields`.
+    #[serde(skip)]
+    pub wanted: Vec<Element>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -120,7 +125,7 @@ impl Exporters {
         let limit = if exporter.streams.is_empty() { BYTES_FOR_NEWCOMERS } else { MAX_BYTES };
         let (before, missed, has_news) = (exporter.bytes, &mut self.missed, &mut self.has_news);
         let (now, may_grow) = (self.now, self.bytes < limit);
-        let context = Context { arrival, now, may_grow, missed, has_news };
+        let context = Context { arrival, now, may_grow, missed, has_news, wanted: &self.wanted };
         let parsed = exporter.read(message, context);
         self.bytes = (self.bytes + exporter.bytes).saturating_sub(before);
         if exporter.streams.is_empty() {

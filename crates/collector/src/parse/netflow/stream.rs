@@ -15,6 +15,7 @@ use super::restart::{self, Clocks};
 use super::templates::Templates;
 use super::times::Times;
 use super::{LIFETIME, MINUTE, Moment, v5};
+use crate::additions::Element;
 use crate::counters::Loss;
 use crate::parse::sequence::{Missed, Sequence, is_before};
 use crate::parse::{Arrival, Parsed};
@@ -72,6 +73,7 @@ pub struct Context<'a> {
     pub may_grow: bool,
     pub missed: &'a mut Missed,
     pub has_news: &'a mut bool,
+    pub wanted: &'a [Element],
 }
 
 impl Stream {
@@ -322,6 +324,7 @@ impl Stream {
         rows: &mut Vec<Parsed>,
     ) {
         let (arrival, times) = (context.arrival, Times::of(fields, message, self.booted_ms));
-        Reading { fields, arrival, times, rate: arrival.declared.rate(announced) }.rows(rows);
+        let rate = arrival.declared.rate(announced);
+        Reading { fields, arrival, domain: self.domain, times, rate, wanted: context.wanted }.rows(rows);
     }
 }

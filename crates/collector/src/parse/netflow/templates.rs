@@ -10,6 +10,7 @@ use super::fields::{Field, Fields};
 use super::message::{FIRST_TEMPLATE, IPFIX_OPTIONS, IPFIX_TEMPLATES, Message, V9_OPTIONS};
 use super::stream::Context;
 use super::{LIFETIME, Moment};
+use crate::additions::Element;
 use crate::counters::Loss;
 use crate::parse::{short, word};
 
@@ -28,7 +29,7 @@ const OLD_EVENT: (u16, u16) = (40005, 233);
 /// Version 9's scopes of an interface, a line card, a cache and a template, and the fields that stand for them in IPFIX.
 const V9_SCOPES: [(u16, u16); 4] = [(2, 10), (3, 141), (4, 143), (5, 145)];
 
-/// A field's number and its length.
+/// A field's number and its length. A vendor's field that is wanted follows three of no length, whose numbers spell its [`Element`].
 pub type Specifier = (u16, u16);
 
 pub struct Set<'a> {
@@ -121,7 +122,7 @@ impl Templates {
     fn learn(&mut self, kind: u16, mut body: &[u8], context: &mut Context, losses: &mut Sets) {
         while !is_padding(body) {
             let number = take_short(&mut body).expect("it has four bytes");
-            let fields = take_fields(kind, &mut body);
+            let fields = take_fields(kind, &mut body, context.wanted);
             // One with no fields is a withdrawal, which RFC 7011 (8.4) has a collector ignore over UDP.
             if fields.as_ref().is_some_and(Vec::is_empty) {
                 continue;
@@ -169,7 +170,7 @@ impl Templates {
 }
 
 /// What follows a template's number. `None` if it is cut short.
-fn take_fields(kind: u16, body: &mut &[u8]) -> Option<Vec<Specifier>> {
+fn take_fields(kind: u16, body: &mut &[u8], wanted: &[Element]) -> Option<Vec<(Specifier, Option<Element>)>> {
     let first = take_short(body)?;
     // Version 9 gives the bytes of its scopes and of its options, and numbers the scopes in a way of their own.
     let (scopes, count) = match kind {
@@ -179,27 +180,40 @@ fn take_fields(kind: u16, body: &mut &[u8]) -> Option<Vec<Specifier>> {
     };
     let field = |place| {
         let (number, length) = (take_short(body)?, take_short(body)?);
+        // In IPFIX, a vendor's field is followed by the vendor's number.
+        let element = match kind >= IPFIX_TEMPLATES && number >= TOP_BIT {
+            true => Element { vendor: word(body.split_off(..4)?, 0)?, number: number & !TOP_BIT },
+            false => Element { vendor: 0, number },
+        };
+        let is_wanted = number >= TOP_BIT && wanted.contains(&element);
         let number = if place < scopes {
             V9_SCOPES.iter().find(|&&(scope, _)| scope == number).map_or(UNREAD, |&(_, field)| field)
         } else if kind < IPFIX_TEMPLATES && number == OLD_EVENT.0 {
             OLD_EVENT.1
-        } else if number < TOP_BIT
-            // In IPFIX, a vendor's field is followed by the vendor's number.
-            || kind >= IPFIX_TEMPLATES && word(body.split_off(..4)?, 0)? == REVERSE_VENDOR
-        {
+        } else if number < TOP_BIT || element.vendor == REVERSE_VENDOR {
             number
         } else {
             UNREAD
         };
-        Some((number, length))
+        Some(((number, length), is_wanted.then_some(element)))
     };
     (0..count).map(field).collect()
 }
 
 impl Template {
-    fn new(number: u16, is_options: bool, mut fields: Vec<Specifier>, now: Moment) -> Option<Self> {
+    fn new(
+        number: u16,
+        is_options: bool,
+        mut fields: Vec<(Specifier, Option<Element>)>,
+        now: Moment,
+    ) -> Option<Self> {
         // Without those of no length, a datagram has no more values than bytes.
-        fields.retain(|&(_, length)| length > 0);
+        fields.retain(|&((_, length), _)| length > 0);
+        let spell =
+            |Element { vendor, number }| [((vendor >> 16) as u16, 0), (vendor as u16, 0), (number, 0)];
+        let spelt =
+            fields.into_iter().map(|(field, element)| element.into_iter().flat_map(spell).chain([field]));
+        let fields = Vec::from_iter(spelt.flatten());
         let fields = Some(fields).filter(|fields| number >= FIRST_TEMPLATE && !fields.is_empty())?.into();
         Some(Self { number, is_options, fields, first_sent: now, used: now, is_confirmed: true })
     }
@@ -213,7 +227,9 @@ impl Template {
     }
 
     pub fn has_any(&self, names: &[Field]) -> bool {
-        self.fields.iter().any(|&(number, _)| number < TOP_BIT && names.contains(&number.into()))
+        self.fields
+            .iter()
+            .any(|&(number, length)| length > 0 && number < TOP_BIT && names.contains(&number.into()))
     }
 
     /// Adds a set's records, and a loss if it has none, or more than padding after them.
@@ -239,7 +255,12 @@ impl Template {
 /// Takes nothing unless the whole record is there.
 pub fn take_record<'a>(layout: &[Specifier], body: &mut &'a [u8]) -> Option<Fields<'a>> {
     let (mut rest, mut fields) = (*body, Fields::default());
+    let mut spelt = 0u64;
     for &(number, length) in layout {
+        if length == 0 {
+            spelt = spelt << 16 | u64::from(number);
+            continue;
+        }
         let length = match length {
             VARIABLE => match *rest.split_off_first()? {
                 u8::MAX => take_short(&mut rest)?,
@@ -248,7 +269,10 @@ pub fn take_record<'a>(layout: &[Specifier], body: &mut &'a [u8]) -> Option<Fiel
             length => length,
         };
         let value = rest.split_off(..usize::from(length))?;
+        let element = std::mem::take(&mut spelt);
         if length > 0 {
+            let of_a_vendor = Element { vendor: (element >> 16) as u32, number: element as u16 };
+            fields.of_vendors.extend((element > 0).then_some((of_a_vendor, value)));
             let direction = if number < TOP_BIT { &mut fields.forward } else { &mut fields.reverse };
             direction.push(((number & !TOP_BIT).into(), value));
         }

@@ -7,7 +7,7 @@ use super::message::Message;
 const NTP_TO_UNIX_SECONDS: u32 = 2_208_988_800;
 
 /// The four ways to give a date.
-const START: [Field; 4] = [
+pub const START: [Field; 4] = [
     Field::FlowStartMilliseconds,
     Field::FlowStartSeconds,
     Field::FlowStartMicroseconds,

@@ -36,8 +36,8 @@ pub fn parse(bytes: &[u8], arrival: Arrival) -> Option<Record> {
     let (facility, severity) = decompose_pri(priority);
     let parts = rfc_5424(rest).unwrap_or_else(|| bsd::parts(rest, arrival.time));
     let message = Message {
-        facility: facility?.as_str(),
-        severity: severity?.as_str(),
+        facility: facility?.as_str().into(),
+        severity: severity?.as_str().into(),
         host: parts.host.map(String::from),
         app: parts.app.map(String::from),
         pid: parts.pid.map(String::from),

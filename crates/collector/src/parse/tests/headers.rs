@@ -83,8 +83,12 @@ fn a_text_without_a_header_is_kept_whole() {
         "- 5 dBm",
         "1 of 2 is up and all is well",
     ] {
-        let expected =
-            Message { facility: "user", severity: "notice", message: text.into(), ..Default::default() };
+        let expected = Message {
+            facility: "user".into(),
+            severity: "notice".into(),
+            message: text.into(),
+            ..Default::default()
+        };
         assert_eq!(parse(&format!("<13>{text}")), (ARRIVED, expected));
     }
 }

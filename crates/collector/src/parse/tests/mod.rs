@@ -87,8 +87,8 @@ fn a_message_keeps_its_own_time_only_if_that_names_a_zone() {
     let times = [Time::from_micros(1_799_050_500_250_000).unwrap(), Time::default(), Time::default()];
     assert_eq!([new.time, old.time, odd.time], times);
     let message = Message {
-        facility: "local7",
-        severity: "notice",
+        facility: "local7".into(),
+        severity: "notice".into(),
         message: MESSAGES[2][5..].into(),
         ..Default::default()
     };

@@ -21,11 +21,13 @@ pub struct Reader<'a> {
     pub line_ended: bool,
     /// Of whole records.
     pub quoting: Quoting,
+    /// How a NULL is written in whole records, if the sender has said so.
+    pub null: Option<&'a str>,
 }
 
 impl<'a> Reader<'a> {
     pub fn new(text: &'a str) -> Self {
-        Self { rest: text, line: 1, line_ended: false, quoting: Quoting::Csv }
+        Self { rest: text, line: 1, line_ended: false, quoting: Quoting::Csv, null: None }
     }
 
     /// Reads a field of RFC 4180 and what ends it. If it `is_padded`, the spaces around it are no part of it.
@@ -67,6 +69,25 @@ impl<'a> Reader<'a> {
         self.end_field(separator).map(|()| field)
     }
 
+    /// Only a field that is written exactly as `null` is NULL.
+    fn field_or(&mut self, null: &str, separator: u8) -> Result<Field<'a>, Flaw> {
+        let ends_field = |byte: u8| byte == separator || matches!(byte, b'\n' | b'\r');
+        if let Some(rest) =
+            self.rest.strip_prefix(null).filter(|rest| rest.bytes().next().is_none_or(ends_field))
+        {
+            self.rest = rest;
+            return self.end_field(separator).map(|()| None);
+        }
+        if self.quoting == Quoting::Csv {
+            return Ok(Some(self.field(separator, false)?.unwrap_or_default()));
+        }
+        match self.field_within_line(separator, false)? {
+            // PostgreSQL would read `\0` as the start of an octal number.
+            Some(text) if !text.contains('\0') => Ok(Some(text)),
+            _ => Err(quoting::UNKNOWN_ESCAPE),
+        }
+    }
+
     #[inline(always)]
     fn end_field(&mut self, separator: u8) -> Result<(), Flaw> {
         if let Some(rest) = self.rest.strip_prefix(char::from(separator)) {
@@ -91,6 +112,7 @@ impl<'a> Reader<'a> {
         fields.clear();
         let flaw = loop {
             let field = match self.quoting {
+                _ if let Some(null) = self.null => self.field_or(null, separator),
                 Quoting::Csv => self.field(separator, is_padded(fields.len())),
                 _ => self.field_within_line(separator, is_padded(fields.len())),
             };

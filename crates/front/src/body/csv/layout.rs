@@ -28,6 +28,16 @@ pub struct Layout {
     /// For each field of the header, whether it has spaces around it. The values below it are then padded too. A header
     /// that ends in separators has more fields than names.
     pub padded: Vec<bool>,
+    pub headless: Option<Headless>,
+}
+
+/// Of a text that begins with its rows, since its sender has named their columns. No line of it is taken for a header, for
+/// totals or for an unused row.
+#[derive(Clone, Debug)]
+pub struct Headless {
+    pub(super) first_line: usize,
+    /// How a NULL is written.
+    pub(super) null: String,
 }
 
 /// A header's place: the lines above it, and its separator.
@@ -90,7 +100,7 @@ impl Layout {
         // One name shows no separator. Those who write no quotes leave a comma as it is.
         let is_alone = padded.len() == 1 && quoting != Quoting::Csv;
         let separator = if is_alone { b'\t' } else { separator };
-        Ok(Self { title_lines, separator, quoting, names, padded })
+        Ok(Self { title_lines, separator, quoting, names, padded, headless: None })
     }
 
     pub fn is_padded(&self, position: usize) -> bool {

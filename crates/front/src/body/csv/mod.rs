@@ -13,6 +13,7 @@ mod records;
 mod saved;
 mod spelling;
 mod sums;
+mod told;
 
 use arrow::array::RecordBatch;
 use fields::Reader;
@@ -22,6 +23,7 @@ pub use quoting::{Quoting, split_at_closing_quote};
 pub use records::{Record, Records, SUMMARY, SUMMARY_NAMES, Shape};
 pub use saved::{Remark, Remarks};
 pub use spelling::{Conventions, Kind, is_missing};
+pub(crate) use told::{Told, decode_as_told};
 
 use super::column::Value;
 use super::rows::Rows;

@@ -9,7 +9,7 @@ use std::str::FromStr;
 
 use crate::body::Flaw;
 
-const UNKNOWN_ESCAPE: Flaw = Flaw::Expected(r"an escape such as \\, \t or \n after the backslash");
+pub(super) const UNKNOWN_ESCAPE: Flaw = Flaw::Expected(r"an escape such as \\, \t or \n after the backslash");
 /// What may follow a backslash, and what the two stand for.
 const ESCAPES: [(char, char); 9] = [
     ('\\', '\\'),

@@ -70,8 +70,14 @@ impl<'a> Records<'a> {
     /// `layout` must be that of `text`.
     pub fn new(text: &'a str, layout: &'a Layout) -> Self {
         let mut reader = Reader::new(text);
-        (0..layout.title_lines).for_each(|_| reader.skip_line());
-        reader.record(layout.separator, |_| true, &mut Vec::new()).expect("the layout has read this header");
+        if let Some(headless) = &layout.headless {
+            (reader.line, reader.null) = (headless.first_line, Some(headless.null.as_str()));
+        } else {
+            (0..layout.title_lines).for_each(|_| reader.skip_line());
+            reader
+                .record(layout.separator, |_| true, &mut Vec::new())
+                .expect("the layout has read this header");
+        }
         reader.quoting = layout.quoting;
         Self { reader, layout }
     }
@@ -79,16 +85,21 @@ impl<'a> Records<'a> {
     /// `None` if the line is blank.
     fn shape(&mut self, fields: &[Field]) -> Option<Shape> {
         let (names, width) = (&self.layout.names, self.layout.padded.len());
-        let first = filled(fields).next();
+        let (first, is_told) = (filled(fields).next(), self.layout.headless.is_some());
         let is_named = |((_, text), name): ((usize, &str), &String)| {
             text.trim_matches('"').eq_ignore_ascii_case(name.trim())
         };
         Some(match first {
             // No spreadsheet writes this form, in which NULLs are spelt out.
             None if self.layout.quoting == Quoting::Backslash && fields.len() == width => Shape::Row,
+            _ if is_told && fields.len() == width => Shape::Row,
+            None if is_told && fields.len() > 1 => Shape::Broken(
+                fields.len().min(width) - 1,
+                if fields.len() < width { TOO_FEW } else { TOO_MANY },
+            ),
             None => return (names.len()..=width).contains(&fields.len()).then_some(Shape::Empty),
             Some((0, SUMMARY))
-                if fields.len() < names.len() && self.reader.rest.starts_with(SUMMARY_NAMES) =>
+                if !is_told && fields.len() < names.len() && self.reader.rest.starts_with(SUMMARY_NAMES) =>
             {
                 (0..2).for_each(|_| self.reader.skip_line());
                 Shape::Summary

@@ -8,10 +8,12 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use arrow::array::RecordBatch;
+use sql::TimeZone;
 
 use super::fields::filled;
 use super::names::Names;
 use super::sums::{Sums, is_labelled};
+use super::told::instant_in;
 use super::{
     Conventions, HEADER_OR_ROW, Kind, Layout, Quoting, Record, Records, Shape, is_missing, quoting, repeats,
 };
@@ -64,19 +66,24 @@ pub struct Body<'a> {
     names: Names,
     /// How many the table has.
     columns: usize,
+    /// See [`super::Told::zones`].
+    pub(super) zones: &'a [Option<TimeZone>],
     /// For each name of the header.
     pub kinds: Vec<Kind>,
 }
 
 impl<'a> Body<'a> {
     pub fn of(text: &'a str, reading: &Reading) -> Result<Self, BodyError> {
-        let layout = Layout::of(text, Some(&reading.schema), reading.quoting)?;
+        Self::with(text, Layout::of(text, Some(&reading.schema), reading.quoting)?, reading)
+    }
+
+    pub(super) fn with(text: &'a str, layout: Layout, reading: &Reading) -> Result<Self, BodyError> {
         let place = Place::Line(layout.title_lines + 1);
         let header = Rows::new(reading, 0, 0).header(layout.names.iter().map(Ok), place)?;
         let columns = header.given.iter().map(|&column| reading.schema.fields().get(column));
         let kinds = columns.map(|column| column.map_or(Kind::Text, |it| Kind::of(it.data_type()))).collect();
         let names = Names::new(layout.names.iter().map(String::as_str), &reading.schema);
-        Ok(Self { text, layout, header, names, columns: reading.schema.fields().len(), kinds })
+        Ok(Self { text, layout, header, names, columns: reading.schema.fields().len(), zones: &[], kinds })
     }
 
     /// Whether a record that does not fit the table may be a second header, or end in one. The rows below it might then fit,
@@ -127,7 +134,9 @@ impl<'a> Body<'a> {
     }
 
     pub fn conventions(&self) -> Conventions {
-        let (mut conventions, mut sums) = (Conventions::new(self.layout.separator), Sums::default());
+        // The separator of a `COPY` is no sign of a country.
+        let separator = if self.layout.headless.is_some() { b',' } else { self.layout.separator };
+        let (mut conventions, mut sums) = (Conventions::new(separator), Sums::default());
         for record in self.records() {
             if record.shape == Shape::Row {
                 filled(&record.fields).for_each(|(at, value)| conventions.learn(self.kinds[at], value));
@@ -176,6 +185,7 @@ pub fn decode(
         }
         // A shipper cannot correct a row, so a peer asks for a whole header.
         let is_second_header = match file {
+            _ if layout.headless.is_some() => false,
             Some(_) => {
                 names.are_words_in(&fields, kinds)
                     && names.are_most_of(&fields)
@@ -195,6 +205,7 @@ pub fn decode(
                     Flaw::Expected("a value, since a line of only dashes may be a row or part of the header");
                 return Err(rows.blame(place, header.given[0], flaw));
             }
+            _ if layout.headless.is_some() => None,
             _ if is_totals => {
                 let position = filled(&fields).next().map_or(0, |(at, _)| at);
                 let flaw = Flaw::Expected("a row, but this line has the totals of the rows above it");
@@ -245,7 +256,7 @@ pub fn decode(
             None => {}
         }
         rows.admit(1)?;
-        for ((field, &column), &kind) in fields.iter().zip(&header.given).zip(kinds) {
+        for (at, ((field, &column), &kind)) in fields.iter().zip(&header.given).zip(kinds).enumerate() {
             let respelt;
             let value = match field.as_deref() {
                 None => Value::Null,
@@ -261,7 +272,12 @@ pub fn decode(
                         *conventions
                     });
                     respelt = outcome.map_err(|flaw| rows.blame(place, column, flaw))?;
-                    Value::Text(&respelt)
+                    match body.zones.get(at).and_then(|zone| instant_in(zone.as_ref()?, &respelt)) {
+                        Some(instant) => {
+                            Value::Time(instant.map_err(|flaw| rows.blame(place, column, flaw))?.into())
+                        }
+                        None => Value::Text(&respelt),
+                    }
                 }
             };
             rows.push(place, column, value)?;

@@ -6,14 +6,15 @@
 
 use std::time::Duration;
 
-use catalog::Members;
+use catalog::{Members, Pieces, View};
 use futures::{StreamExt, stream};
-use layout::{AppendId, DATA, GroupId, PARITY, Snapshot, TableId};
+use layout::{AppendId, DATA, PARITY, Snapshot, TableId};
 use net::{PeerId, Request};
 use serde::{Deserialize, Serialize};
 
 use super::Attempt;
-use crate::{Ack, Error, Peer};
+use crate::append::commit::Committed;
+use crate::{Error, Peer};
 
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 const LONGEST_WAIT_IF_WHOLE: Duration = Duration::from_secs(5);
@@ -29,6 +30,15 @@ impl Request for Disown {
     /// Whether it has listed the piece.
     type Reply = bool;
     const NAME: &'static str = "peer.disown";
+}
+
+/// Whether a stripe of this cell has the pieces from a commit `at` that snapshot, or may have and no longer lists its appends.
+pub(in crate::append) fn may_list(view: &View, table: TableId, pieces: Pieces, at: Snapshot) -> bool {
+    view.stripes(table).any(|stripe| {
+        (stripe.group == pieces.group || stripe.moves > 0)
+            && (stripe.first..=stripe.last).contains(&at)
+            && stripe.entries(0).is_none_or(|mut entries| entries.any(|it| it.append == pieces.append))
+    })
 }
 
 impl Peer {
@@ -51,8 +61,8 @@ impl Peer {
     pub(in crate::append) async fn disown(
         &self,
         attempts: &[Attempt],
-        outcome: Result<Ack, Error>,
-    ) -> Result<Ack, Error> {
+        outcome: Result<Committed, Error>,
+    ) -> Result<Committed, Error> {
         // The alarm for lost commits dooms the attempts from before it. A search finds those, and not the later one that committed.
         let alarm = {
             let view = self.0.catalog.view();
@@ -60,8 +70,9 @@ impl Peer {
         };
         let alarm = alarm.filter(|&at| attempts.iter().any(|attempt| attempt.born >= at));
         let is_ruled_out = |attempt: &&Attempt| match &outcome {
-            Ok(ack) => {
-                ack.snapshot <= attempt.born || alarm.is_some_and(|at| attempt.born < at && at < ack.snapshot)
+            Ok(committed) => {
+                let snapshot = committed.snapshot();
+                snapshot <= attempt.born || alarm.is_some_and(|at| attempt.born < at && at < snapshot)
             }
             Err(error) => !matches!(error, Error::NoQuorum | Error::Timeout),
         };
@@ -79,21 +90,15 @@ impl Peer {
     pub(in crate::append) async fn disown_unless_committed(
         &self,
         table: TableId,
-        group: GroupId,
-        append: AppendId,
+        pieces: Pieces,
         at: Snapshot,
     ) {
         let Some(Ok(view)) = self.0.net.within(LONGEST_WAIT, self.0.catalog.view_at(at, None)).await else {
             return;
         };
-        let may_be_own = view.has_lost(at)
-            || view.stripes(table).any(|stripe| {
-                (stripe.group == group || stripe.moves > 0)
-                    && (stripe.first..=stripe.last).contains(&at)
-                    && stripe.entries(0).is_none_or(|mut entries| entries.any(|it| it.append == append))
-            });
-        if let Some(group) = view.group(group).filter(|_| !may_be_own) {
-            self.disown_at(group.members, append, true).await;
+        let may_be_own = view.has_lost(at) || may_list(&view, table, pieces, at);
+        if let Some(group) = view.group(pieces.group).filter(|_| !may_be_own) {
+            self.disown_at(group.members, pieces.append, true).await;
         }
     }
 

@@ -19,6 +19,8 @@ use crate::Settings;
 const FRESH: Duration = Duration::from_millis(200);
 /// There is a further lot for each stripe that the cell's rows fill in this time.
 const LATELY: Duration = Duration::from_secs(8);
+/// By default.
+const LATELYS_IN_A_STRIPES_AGE: u32 = 225;
 /// The lots change so many times while a stripe may stay open. Each change leaves stripes that are not full, but
 /// without it the rows of a whole day would lie on a few peers.
 const STINTS_IN_A_STRIPES_AGE: u64 = 2;
@@ -55,13 +57,21 @@ struct Known {
     latest: Option<Arc<Draw>>,
     cell_rows: Rate,
     own_appends: Rate,
+    own_rows: Rate,
     last_append: Option<Instant>,
+}
+
+/// Among how many lots a cell's writers draw. A feed that is sped up, with a stripe's age shortened to match, gets as many as it would.
+fn lots(rows_a_second: f64, stripes_grow: bool, settings: &Settings) -> u64 {
+    let by_age = Duration::from_millis(settings.stripe_age_ms) / LATELYS_IN_A_STRIPES_AGE;
+    let span = if stripes_grow { by_age.min(LATELY) } else { LATELY };
+    1 + (rows_a_second * span.as_secs_f64()) as u64 / settings.catalog.stripe_rows.max(1)
 }
 
 impl Draws {
     /// With whether it was made just now.
     pub(super) fn get(&self, view: &View, settings: &Settings, host: &Host) -> (Arc<Draw>, bool) {
-        let Known { latest, cell_rows, .. } = &mut *self.0.lock();
+        let Known { latest, cell_rows, own_rows, own_appends, .. } = &mut *self.0.lock();
         if let Some(draw) = latest.as_ref().filter(|draw| draw.made.elapsed() <= FRESH) {
             return (draw.clone(), false);
         }
@@ -69,10 +79,13 @@ impl Draws {
         if let Some(earlier) = latest {
             cell_rows.add(loads.rows().saturating_sub(earlier.loads.rows()), earlier.made.elapsed());
         }
-        let lots = 1 + (cell_rows.0 * LATELY.as_secs_f64()) as u64 / settings.catalog.stripe_rows.max(1);
+        let rows_of_an_append = (own_rows.0 / own_appends.0.max(f64::MIN_POSITIVE)) as u64;
+        let stripes_grow = settings.catalog.lets_stripes_grow(view.gate().floor, rows_of_an_append, 1);
+        let lots = lots(cell_rows.0, stripes_grow, settings);
         let now = host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         let stint = now / (settings.stripe_age_ms / STINTS_IN_A_STRIPES_AGE).max(1);
         let lot = xxh3_64_with_seed(&stint.to_le_bytes(), host.random() % lots);
+        let loads = if stripes_grow && lots == 1 { loads.without_open_stripes(view) } else { loads };
         let loads = loads.for_lots(lots);
         let draw = Draw { loads, lot, rows_a_second: cell_rows.0 / lots as f64, made: Instant::now() };
         (latest.insert(Arc::new(draw)).clone(), true)
@@ -81,10 +94,10 @@ impl Draws {
     /// Counts an append of this writer's. Returns whether it is likelier to share messages with other writers'
     /// appends than with this one's.
     pub(super) fn count(&self, rows: u64, settings: &Settings) -> bool {
-        let Known { latest, own_appends, last_append, .. } = &mut *self.0.lock();
-        if let Some(last) = last_append.replace(Instant::now()) {
-            own_appends.add(1, last.elapsed());
-        }
+        let Known { latest, own_rows, own_appends, last_append, .. } = &mut *self.0.lock();
+        let since = last_append.replace(Instant::now()).map_or(Duration::MAX, |last| last.elapsed());
+        own_appends.add(1, since);
+        own_rows.add(rows, since);
         let home_rows = latest.as_ref().map_or(0.0, |draw| draw.rows_a_second);
         own_appends.0 < BUSY_WRITER && home_rows >= f64::from(settings.post_from_appends_s) * rows as f64
     }
@@ -93,6 +106,16 @@ impl Draws {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_feed_has_one_lot_at_any_speed_and_a_bulk_load_many_at_any_age() {
+        for speed in [1, 20, 90] {
+            let usual = Settings::default();
+            let settings = Settings { stripe_age_ms: usual.stripe_age_ms / speed, ..usual };
+            assert_eq!(lots(1900.0 * speed as f64, true, &settings), 1);
+            assert_eq!(lots(1e6, false, &settings), 33);
+        }
+    }
 
     #[test]
     fn a_rate_does_not_depend_on_how_often_it_is_told() {

@@ -1,6 +1,6 @@
 //! Which members are far slower than the others to sync a writer's pieces. No I/O.
 //!
-//! A slow disk answers pings at once, so only the receipts show it. An append needs all 14, so one such member sets the
+//! A slow disk answers pings at once, so only the answers show it. An append needs all 14, so one such member sets the
 //! wait of every append that goes to its group.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -32,10 +32,12 @@ struct Calls {
 }
 
 impl Calls {
+    fn lately(&self, now: Instant) -> Option<Duration> {
+        self.answered.filter(|&when| now - when < MEMORY).map(|_| self.took[0].min(self.took[1]))
+    }
+
     fn lag(&self, now: Instant) -> Duration {
-        let lately =
-            self.answered.filter(|&when| now - when < MEMORY).map(|_| self.took[0].min(self.took[1]));
-        self.unanswered.first().map(|&sent| now - sent).max(lately).unwrap_or_default()
+        self.unanswered.first().map(|&sent| now - sent).max(self.lately(now)).unwrap_or_default()
     }
 }
 
@@ -75,6 +77,15 @@ impl Lags {
         let limit = lags.iter().filter(is_another).nth(PARITY).map_or(HARMLESS, |&(usual, _)| usual * SLOWER)
             + crowding * TURNS;
         lags.into_iter().take_while(|&(lag, _)| lag > limit).map(|(_, member)| member).collect()
+    }
+
+    /// Whether most of the `members` take far longer than this peer, which is one of them. Its own pieces wait for a disk and
+    /// for cores as theirs do, but cross no link. Only answered calls count, since a pause of this process ages all the others.
+    pub fn is_own_link_slow(&self, me: PeerId, members: &[PeerId], now: Instant, crowding: Duration) -> bool {
+        let lately = |member| self.0.get(&member)?.lately(now);
+        let Some(own) = lately(me) else { return false };
+        let limit = HARMLESS.max(own * SLOWER) + crowding * TURNS / 2;
+        members.iter().filter(|&&member| lately(member) > Some(limit)).count() > members.len() / 2
     }
 }
 
@@ -120,6 +131,19 @@ mod tests {
             let now = round(&mut lags, now, slow, 5);
             assert_eq!(lags.laggards(now, Duration::ZERO, |peer| Some(peer.0 / 2)).len(), expected);
         }
+    }
+
+    #[test]
+    fn the_own_link_is_slow_if_most_members_are_twice_and_neither_disks_nor_cores_explain_it() {
+        let is_slow = |rounds, slow, own, crowding| {
+            let mut lags = Lags::default();
+            let now = (0..rounds).fold(Instant::now(), |now, _| round(&mut lags, now, slow, own));
+            let members = Vec::from_iter((0..14).map(PeerId));
+            lags.is_own_link_slow(PeerId(13), &members, now, Duration::from_millis(crowding))
+        };
+        assert!(is_slow(2, 13, 5, 0) && is_slow(2, 8, 5, 30));
+        assert!(!is_slow(1, 13, 5, 0) && !is_slow(2, 7, 5, 0));
+        assert!(!is_slow(2, 13, 60, 0) && !is_slow(2, 13, 5, 40));
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! at once. A new detour, which costs a stripe and a move later, waits a moment unless the member is known to be
 //! gone. One delivery never sends anybody two different slots, and `slots` keeps apart those of different deliveries.
 
+mod confirm;
 mod disown;
 mod draw;
 mod lags;
@@ -27,21 +28,25 @@ use store::{Parcel, Staged};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
+use self::confirm::Route;
+pub(super) use self::disown::may_list;
 use self::draw::Draw;
 pub(super) use self::draw::Draws;
 use self::outage::Neighbours;
 pub(super) use self::post::Post;
 #[cfg(test)]
 pub(super) use self::post::{Deliver, Mail};
+use self::receive::Answer;
 pub(super) use self::receive::Piece;
 #[cfg(test)]
-pub(super) use self::receive::Put;
-use self::receive::Receipt;
+pub(super) use self::receive::{Put, PutWithReceipts};
 pub(super) use self::send::Sender;
-use self::send::{News, Reply};
+use self::send::{Cargo, News, Reply};
 pub(crate) use self::slots::Slots;
 use self::slots::Tag;
 pub(super) use self::turns::Turns;
+#[cfg(test)]
+pub(super) use self::turns::{AwaitTurn, BYTES_UNASKED};
 use super::Producer;
 use crate::{Error, Peer};
 
@@ -71,6 +76,7 @@ pub(super) struct Attempt {
     pub append: AppendId,
     pub born: Snapshot,
     members: Members,
+    route: Route,
     started: Instant,
     synced: SlotSet,
     /// Their pieces have had to wait for their turns.
@@ -99,8 +105,8 @@ pub(super) struct Delivery<'a> {
     tag: Tag,
     attempts: &'a mut Vec<Attempt>,
     /// Each with its attempt's number.
-    receipts: mpsc::UnboundedReceiver<(usize, Slot, News)>,
-    to_receipts: mpsc::UnboundedSender<(usize, Slot, News)>,
+    answers: mpsc::UnboundedReceiver<(usize, Slot, News)>,
+    to_answers: mpsc::UnboundedSender<(usize, Slot, News)>,
     /// Each ends with whether the catalog has decided on it, which the view then shows.
     detours: FuturesUnordered<BoxFuture<'a, bool>>,
     /// Who has been sent which slot.
@@ -133,7 +139,7 @@ impl<'a> Delivery<'a> {
         rows: u64,
         attempts: &'a mut Vec<Attempt>,
     ) -> Self {
-        let (now, (to_receipts, receipts)) = (Instant::now(), mpsc::unbounded_channel());
+        let (now, (to_answers, answers)) = (Instant::now(), mpsc::unbounded_channel());
         Self {
             peer,
             table,
@@ -142,8 +148,8 @@ impl<'a> Delivery<'a> {
             provenance,
             tag: Tag::new(table, producer, &peer.0.host),
             attempts,
-            receipts,
-            to_receipts,
+            answers,
+            to_answers,
             detours: FuturesUnordered::new(),
             held: Vec::new(),
             failed: Vec::new(),
@@ -174,7 +180,7 @@ impl<'a> Delivery<'a> {
             loop {
                 let (attempt, slot, news) = tokio::select! {
                     biased;
-                    Some(news) = self.receipts.recv() => news,
+                    Some(news) = self.answers.recv() => news,
                     Some(decided) = self.detours.next() => {
                         let pause = if decided { Duration::ZERO } else { BETWEEN_DETOURS };
                         self.next_detour = Some(Instant::now() + pause);
@@ -190,7 +196,7 @@ impl<'a> Delivery<'a> {
                         self.held_up.extend(slots.iter().map(|slot| attempt.members[usize::from(slot.0)]));
                         break;
                     }
-                    News::Ended(Receipt::Synced) => {
+                    News::Ended(Answer::Synced) => {
                         attempt.synced.insert(slot);
                         if attempt.synced.len() == DATA {
                             attempt.tenth_took = Some(attempt.started.elapsed());
@@ -200,14 +206,14 @@ impl<'a> Delivery<'a> {
                         }
                     }
                     // Its call has run out of time too, which says nothing against the member.
-                    News::Ended(Receipt::Failed) if self.started.elapsed() >= LONGEST => return None,
-                    News::Ended(receipt @ (Receipt::Failed | Receipt::Full)) => {
-                        self.met_full_disk |= receipt == Receipt::Full;
+                    News::Ended(Answer::Failed) if self.started.elapsed() >= LONGEST => return None,
+                    News::Ended(answer @ (Answer::Failed | Answer::Full)) => {
+                        self.met_full_disk |= answer == Answer::Full;
                         attempt.over = true;
                         self.failed.push(attempt.members[usize::from(slot.0)]);
                         break;
                     }
-                    News::Ended(Receipt::Repeated) => {
+                    News::Ended(Answer::Repeated) => {
                         self.is_repeated = true;
                         return None;
                     }
@@ -437,13 +443,18 @@ impl<'a> Delivery<'a> {
             && !group.members.iter().any(|member| self.held_up.contains(member));
         let mail = may_post.then(|| parts.writer.post.mail(group.members, &pieces, &parts.host)).flatten();
         self.may_post = mail.is_some();
+        let route = match mail {
+            Some(_) => Route::ByPost,
+            None if pieces.iter().any(|piece| piece.bytes() >= Piece::BATCHING.size) => Route::Alone,
+            None => Route::InBatches,
+        };
         if let Some(mail) = mail {
-            let delivery = self.to_receipts.clone();
+            let delivery = self.to_answers.clone();
             parts.writer.post.send(group, mail, move |slot, news| _ = delivery.send((attempt, slot, news)));
         } else {
             for ((member, slot), piece) in seats(&group.members).zip(pieces) {
-                let delivery = self.to_receipts.clone();
-                let reply = Reply { attempt, slot, receipt: Receipt::Failed, delivery };
+                let delivery = self.to_answers.clone();
+                let reply = Reply { attempt, slot, answer: Answer::Failed, delivery };
                 parts.writer.sender.send(member, piece, reply);
             }
         }
@@ -458,6 +469,7 @@ impl<'a> Delivery<'a> {
             append,
             born,
             members: group.members,
+            route,
             started: Instant::now(),
             synced: SlotSet::default(),
             queued: SlotSet::default(),

@@ -6,6 +6,9 @@
 //!
 //! The postman must not see the rows (invariant 1). Each piece is a *letter*, encrypted under a key that its member has
 //! told this writer and nobody else. Nothing depends on the post: at any trouble the writer makes another attempt.
+//!
+//! A postman carries 14 times a member's share. If that fills its link it *declines* all mail for a while, and each writer that
+//! is told so stays away as long. Writers that each went by their own timings would keep the link full: see journal/narrow-postman.md.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -21,18 +24,21 @@ use parking_lot::Mutex;
 use ring::aead::{AES_256_GCM, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use ring::hmac;
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::sync::{Semaphore, mpsc};
+use tokio::time::{Instant, timeout};
 
-use super::receive::{Piece, Receipt};
+use super::receive::{Answer, Piece, PutWithReceipts};
 use super::send::{Cargo, News, Reply, Sender, watched};
 use super::{LONGEST, TICK, UNWATCHED};
 use crate::Peer;
+use crate::salvage::Notice;
 
 /// A larger piece costs more to send twice than its own message and sync do.
 const MOST_BYTES: usize = 8 << 10;
 /// While the post is busy an append waits half of this on average. See journal/small-appends-of-a-cell.md.
 const ROUND: Duration = Duration::from_millis(80);
+/// A narrow link is quick as soon as the post has left it, so only another try can tell. That slows appends for a second or two.
+const DECLINED_FOR: Duration = Duration::from_secs(30);
 
 type Key = [u8; 32];
 
@@ -69,10 +75,10 @@ pub(in crate::append) struct Mail {
 pub(in crate::append) enum Carried {
     /// All 14 have synced theirs.
     Synced,
-    /// These are silent, or far slower than the others.
+    /// These are silent, or far slower than the others. With none, the postman declines the mail.
     HeldUp(SlotSet),
     /// A member did not store its piece, or could not open it.
-    Refused(Slot, Receipt),
+    Refused(Slot, Answer),
 }
 
 impl Request for Mail {
@@ -86,7 +92,7 @@ pub(in crate::append) struct Deliver(pub Vec<(PeerId, Letter)>);
 
 impl Request for Deliver {
     /// One for each letter.
-    type Reply = Vec<Receipt>;
+    type Reply = Vec<Answer>;
     const NAME: &'static str = "peer.put_letters";
 }
 
@@ -97,13 +103,44 @@ impl Cargo for (PeerId, Letter) {
         self.1.sealed.len()
     }
 
-    async fn put(net: &Net, member: PeerId, all: Vec<Self>, _: &[Reply]) -> Result<Vec<Receipt>, NetError> {
+    async fn put(
+        net: &Net,
+        member: PeerId,
+        all: Vec<Self>,
+        notices: Vec<Notice>,
+        _: &[Reply],
+        _: &Semaphore,
+    ) -> Result<Vec<Answer>, NetError> {
+        assert!(notices.is_empty(), "no receipt waits for a round");
         net.call(member, Deliver(all)).await
     }
 }
 
+/// The cargo of a sender that has only receipts. The commits of a round come together, so their receipts share a few
+/// messages without waiting for the next round. That would double the wait for an acknowledgement: see journal/receipts.md.
+pub(super) enum NoPieces {}
+
+impl Cargo for NoPieces {
+    const BATCHING: Batching = Batching { size: 64 << 10, period: Duration::ZERO, delay: TICK };
+
+    fn bytes(&self) -> usize {
+        match *self {}
+    }
+
+    async fn put(
+        net: &Net,
+        member: PeerId,
+        _: Vec<Self>,
+        notices: Vec<Notice>,
+        _: &[Reply],
+        _: &Semaphore,
+    ) -> Result<Vec<Answer>, NetError> {
+        net.call(member, PutWithReceipts(Vec::new(), notices)).await
+    }
+}
+
 /// The same for all writers, and another peer in each of a cell's groups.
-fn place_of_postman(group: &Group) -> u8 {
+pub(super) fn place_of_postman(group: &Group) -> u8 {
     (group.home().0 % WIDTH as u64) as u8
 }
 
@@ -132,8 +169,11 @@ pub(in crate::append) struct Post {
     net: Net,
     /// As a writer, each member's key. It is `None` while it is being asked for.
     keys: Arc<Mutex<BTreeMap<PeerId, Option<ToldKey>>>>,
+    /// When each postman has lately declined, be it this peer or another.
+    declined: Arc<Mutex<BTreeMap<PeerId, Instant>>>,
     /// As a postman.
     sender: Sender<(PeerId, Letter)>,
+    pub(super) receipts: Sender<NoPieces>,
     /// As a member, what each writer's key is made from.
     secret: hmac::Key,
 }
@@ -141,18 +181,33 @@ pub(in crate::append) struct Post {
 impl Post {
     pub fn new(net: Net, host: &Host) -> Post {
         let secret = hmac::Key::new(hmac::HMAC_SHA256, &host.random_key());
-        Post { keys: Arc::default(), sender: Sender::new(net.clone()), net, secret }
+        Post {
+            keys: Arc::default(),
+            declined: Arc::default(),
+            sender: Sender::new(net.clone()),
+            receipts: Sender::new(net.clone()),
+            net,
+            secret,
+        }
     }
 
     pub fn keep_only(&self, is_known: impl Fn(PeerId) -> bool) {
         self.keys.lock().retain(|&member, _| is_known(member));
-        self.sender.keep_only(is_known);
+        self.declined.lock().retain(|&postman, _| is_known(postman));
+        self.sender.keep_only(&is_known);
+        self.receipts.keep_only(is_known);
     }
 
     /// To a slow postman all members seem alike, so only a writer that sends directly can go round it.
     pub(super) fn is_prompt(&self, group: &Group, laggards: &[PeerId]) -> bool {
         let postman = group.members[usize::from(place_of_postman(group))];
-        !laggards.contains(&postman) && !self.net.estimate(postman).has_slow_link(&self.net.usual())
+        !laggards.contains(&postman)
+            && !self.declines(postman)
+            && !self.net.estimate(postman).has_slow_link(&self.net.usual())
+    }
+
+    fn declines(&self, postman: PeerId) -> bool {
+        self.declined.lock().get(&postman).is_some_and(|since| since.elapsed() < DECLINED_FOR)
     }
 
     /// `None` if a piece is too large, or a member's key is not known yet.
@@ -191,18 +246,24 @@ impl Post {
     pub(super) fn send(&self, group: &Group, mail: Mail, tell: impl Fn(Slot, News) + Send + 'static) {
         let (members, place) = (mail.members, place_of_postman(group));
         let (net, keys, postman) = (self.net.clone(), self.keys.clone(), members[usize::from(place)]);
+        let declined = self.declined.clone();
         tokio::spawn(async move {
             let carried = watched(&net, postman, ROUND + 2 * UNWATCHED, net.call(postman, mail)).await;
             let held_up = |slots| tell(Slot(place), News::HeldUp(slots));
             match carried {
-                Some(Carried::Synced) => Slot::all().for_each(|it| tell(it, News::Ended(Receipt::Synced))),
-                Some(Carried::HeldUp(slots)) => held_up(slots),
+                Some(Carried::Synced) => Slot::all().for_each(|it| tell(it, News::Ended(Answer::Synced))),
+                Some(Carried::HeldUp(slots)) => {
+                    if slots.is_empty() {
+                        declined.lock().insert(postman, Instant::now());
+                    }
+                    held_up(slots);
+                }
                 // It may have restarted, and have new keys. Or only the postman cannot reach it.
-                Some(Carried::Refused(slot, Receipt::Failed)) => {
+                Some(Carried::Refused(slot, Answer::Failed)) => {
                     keys.lock().remove(&members[usize::from(slot.0)]);
                     held_up(SlotSet::from_iter([slot]));
                 }
-                Some(Carried::Refused(slot, receipt)) => tell(slot, News::Ended(receipt)),
+                Some(Carried::Refused(slot, answer)) => tell(slot, News::Ended(answer)),
                 None => held_up(SlotSet::from_iter([Slot(place)])),
             }
         });
@@ -210,13 +271,23 @@ impl Post {
 
     /// The postman hears from the members all the time, so it knows of trouble before any writer could.
     async fn carry(&self, view: &View, writer: PeerId, Mail { members, letters }: Mail) -> Carried {
+        let me = self.net.me();
+        if !self.declines(me) && self.sender.is_own_link_slow(&members) {
+            tracing::info!(
+                "this peer's link is too slow for the post, so writers will send directly for a while"
+            );
+            self.declined.lock().insert(me, Instant::now());
+        }
+        if self.declines(me) {
+            return Carried::HeldUp(SlotSet::default());
+        }
         let held_up = |synced: SlotSet| -> SlotSet {
             let laggards = self.sender.laggards(view);
             let is_held_up = |member| laggards.contains(&member) || self.net.health(member).is_silent();
             let awaited = seats(&members).filter(|&(_, slot)| !synced.contains(slot));
             awaited.filter(|&(member, _)| is_held_up(member)).map(|(_, slot)| slot).collect()
         };
-        let ((delivery, mut receipts), mut synced) = (mpsc::unbounded_channel(), SlotSet::default());
+        let ((delivery, mut answers), mut synced) = (mpsc::unbounded_channel(), SlotSet::default());
         let mut letters = Some(letters);
         loop {
             let troubled = held_up(synced);
@@ -225,14 +296,14 @@ impl Post {
             }
             let wait = if letters.is_some() { ROUND } else { TICK };
             for ((member, slot), letter) in seats(&members).zip(letters.take().into_iter().flatten()) {
-                let reply = Reply { attempt: 0, slot, receipt: Receipt::Failed, delivery: delivery.clone() };
+                let reply = Reply { attempt: 0, slot, answer: Answer::Failed, delivery: delivery.clone() };
                 self.sender.send(member, (writer, letter), reply);
             }
             let all_synced = async {
                 while synced.len() < WIDTH {
-                    match receipts.recv().await.expect("a sender is kept here") {
-                        (_, slot, News::Ended(Receipt::Synced)) => synced.insert(slot),
-                        (_, slot, News::Ended(receipt)) => return Carried::Refused(slot, receipt),
+                    match answers.recv().await.expect("a sender is kept here") {
+                        (_, slot, News::Ended(Answer::Synced)) => synced.insert(slot),
+                        (_, slot, News::Ended(answer)) => return Carried::Refused(slot, answer),
                         (_, _, News::Queued | News::HeldUp(_)) => {}
                     }
                 }
@@ -265,11 +336,11 @@ impl Peer {
                 |(writer, letter): (PeerId, Letter)| Some((writer, letter.open(&post.key_of(writer))?));
             let pieces = Vec::from_iter(letters.into_iter().map(open));
             let opened = Vec::from_iter(pieces.iter().map(Option::is_some));
-            let taking = peer.take_all(pieces.into_iter().flatten().collect());
+            let taking = peer.take_all(pieces.into_iter().flatten().collect(), Vec::new());
             async {
-                let mut receipts = taking.await.into_iter();
-                let receipt = |opened: bool| opened.then(|| receipts.next()).flatten();
-                opened.into_iter().map(receipt).map(|it| it.unwrap_or(Receipt::Failed)).collect()
+                let mut answers = taking.await.into_iter();
+                let answer = |opened: bool| opened.then(|| answers.next()).flatten();
+                opened.into_iter().map(answer).map(|it| it.unwrap_or(Answer::Failed)).collect()
             }
         });
     }

@@ -1,4 +1,4 @@
-//! Pieces on their way to members, in batches.
+//! Pieces and receipts on their way to members, in batches.
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
@@ -7,36 +7,39 @@ use std::time::Duration;
 
 use catalog::View;
 use flow::Batching;
+use futures::future::join_all;
 use layout::{Slot, SlotSet};
 use net::{Net, NetError, PeerId};
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::lags::Lags;
-use super::receive::{Piece, Put, Receipt};
-use super::turns::{AwaitTurn, LARGE_BYTES};
+use super::receive::{Answer, Piece, Put, PutWithReceipts};
+use super::turns::{AwaitTurn, BYTES_UNASKED};
 use super::{LONGEST, TICK, UNWATCHED};
+use crate::salvage::Notice;
 
 /// For one member. Admission keeps them far fewer.
 const MOST_WAITING: usize = 4096;
+const NOTICE_BYTES: usize = 40;
 /// A turn that is free is given sooner.
 const PROMPT_TURN: Duration = Duration::from_secs(1);
 
 /// What a delivery hears of one of its pieces.
 pub(in crate::append) enum News {
-    /// It is large, and its turn did not come at once.
+    /// Its turn did not come at once.
     Queued,
-    /// The postman has given up on these members, whom a writer may still reach by itself.
+    /// The postman has given up on these members, whom a writer may still reach by itself. With none it has declined the mail.
     HeldUp(SlotSet),
-    Ended(Receipt),
+    Ended(Answer),
 }
 
-/// Where a piece's receipt goes. Unless it is given another, it reports a failure when it is dropped.
+/// Where a piece's answer goes. Unless it is given another, it reports a failure when it is dropped.
 pub(in crate::append) struct Reply {
     pub attempt: usize,
     pub slot: Slot,
-    pub receipt: Receipt,
+    pub answer: Answer,
     /// One for all of a delivery's pieces, which are few.
     pub delivery: mpsc::UnboundedSender<(usize, Slot, News)>,
 }
@@ -49,7 +52,7 @@ impl Reply {
 
 impl Drop for Reply {
     fn drop(&mut self) {
-        self.tell(News::Ended(self.receipt));
+        self.tell(News::Ended(self.answer));
     }
 }
 
@@ -60,13 +63,16 @@ pub(in crate::append) trait Cargo: Sized + Send + Sync + 'static {
 
     fn bytes(&self) -> usize;
 
-    /// Gives a receipt for each of `all`, whose `replies` these are, or none if they are no longer wanted.
+    /// Gives an answer for each of `all` and then of the `notices`, whose `replies` these are, or none if they are no longer wanted.
+    /// `unasked` is what is left of this peer's [`BYTES_UNASKED`] at the member.
     fn put(
         net: &Net,
         member: PeerId,
         all: Vec<Self>,
+        notices: Vec<Notice>,
         replies: &[Reply],
-    ) -> impl Future<Output = Result<Vec<Receipt>, NetError>> + Send;
+        unasked: &Semaphore,
+    ) -> impl Future<Output = Result<Vec<Answer>, NetError>> + Send;
 }
 
 impl Cargo for Piece {
@@ -83,33 +89,46 @@ impl Cargo for Piece {
         net: &Net,
         member: PeerId,
         all: Vec<Self>,
+        notices: Vec<Notice>,
         replies: &[Reply],
-    ) -> Result<Vec<Receipt>, NetError> {
-        // A large piece travels alone.
-        if let [piece] = &all[..]
-            && piece.bytes() >= LARGE_BYTES
-        {
-            let turn = AwaitTurn { append: piece.staged.append, bytes: piece.bytes() };
+        unasked: &Semaphore,
+    ) -> Result<Vec<Answer>, NetError> {
+        let bytes = all.iter().map(Piece::bytes).sum();
+        // One that travels alone must not use up what lets small ones go at once.
+        let is_small = all.iter().all(|piece| piece.bytes() < Self::BATCHING.size);
+        let credit = is_small.then(|| unasked.try_acquire_many(bytes as u32).ok()).flatten();
+        if let (None, Some(first)) = (&credit, all.first()) {
+            let unwanted = || join_all(replies.iter().map(|reply| reply.delivery.closed()));
             let unwanted = async {
-                if timeout(PROMPT_TURN, replies[0].delivery.closed()).await.is_err() {
-                    replies[0].tell(News::Queued);
-                    replies[0].delivery.closed().await;
+                if timeout(PROMPT_TURN, unwanted()).await.is_err() {
+                    replies[..all.len()].iter().for_each(|reply| reply.tell(News::Queued));
+                    unwanted().await;
                 }
             };
             tokio::select! {
                 biased;
-                turn = net.call(member, turn) => turn?,
-                // It would only keep this peer's memory, and take the turn of a piece that is needed.
+                turn = net.call(member, AwaitTurn { append: first.staged.append, bytes }) => turn?,
+                // They would only keep this peer's memory, and take the turn of pieces that are needed.
                 () = unwanted => return Ok(Vec::new()),
             }
         }
-        net.call(member, Put(all)).await
+        match notices.is_empty() {
+            true => net.call(member, Put(all)).await,
+            false => net.call(member, PutWithReceipts(all, notices)).await,
+        }
     }
 }
 
+enum Item<C> {
+    Piece(C),
+    Notice(Notice),
+}
+
+type Waiting<C> = (Item<C>, Reply);
+
 pub(in crate::append) struct Sender<C> {
     net: Net,
-    queues: Mutex<BTreeMap<PeerId, mpsc::Sender<(C, Reply)>>>,
+    queues: Mutex<BTreeMap<PeerId, mpsc::Sender<Waiting<C>>>>,
     lags: Arc<Mutex<Lags>>,
 }
 
@@ -119,16 +138,35 @@ impl<C: Cargo> Sender<C> {
     }
 
     pub(super) fn send(&self, member: PeerId, cargo: C, reply: Reply) {
+        self.queue(member, Item::Piece(cargo), reply);
+    }
+
+    /// Whether the member has synced the receipt.
+    pub(super) async fn send_notice(&self, member: PeerId, notice: Notice) -> bool {
+        let (delivery, mut news) = mpsc::unbounded_channel();
+        self.queue(
+            member,
+            Item::Notice(notice),
+            Reply { attempt: 0, slot: Slot(0), answer: Answer::Failed, delivery },
+        );
+        matches!(news.recv().await, Some((_, _, News::Ended(Answer::Synced))))
+    }
+
+    fn queue(&self, member: PeerId, item: Item<C>, reply: Reply) {
         let mut queues = self.queues.lock();
         let queue = queues.entry(member).or_insert_with(|| {
             let ((queue, waiting), net, lags) =
                 (mpsc::channel(MOST_WAITING), self.net.clone(), self.lags.clone());
-            let weigh = |(cargo, _): &(C, Reply)| cargo.bytes();
-            let send = move |batch| call(net.clone(), member, batch, lags.clone());
+            let weigh = |(item, _): &Waiting<C>| match item {
+                Item::Piece(cargo) => cargo.bytes(),
+                Item::Notice(_) => NOTICE_BYTES,
+            };
+            let unasked = Arc::new(Semaphore::new(BYTES_UNASKED));
+            let send = move |batch| call(net.clone(), member, batch, lags.clone(), unasked.clone());
             tokio::spawn(self.net.clone().in_batches(waiting, C::BATCHING, weigh, send));
             queue
         });
-        _ = queue.try_send((cargo, reply));
+        _ = queue.try_send((item, reply));
     }
 
     /// Ends the queues of peers that have left the cluster.
@@ -142,21 +180,45 @@ impl<C: Cargo> Sender<C> {
         let has_enough = LazyCell::new(|| view.has_machines_enough());
         self.lags.lock().laggards(Instant::now(), crowding, |peer| view.domain(peer).filter(|_| *has_enough))
     }
+
+    pub(super) fn is_own_link_slow(&self, members: &[PeerId]) -> bool {
+        let crowding = self.net.usual().lag;
+        self.lags.lock().is_own_link_slow(self.net.me(), members, Instant::now(), crowding)
+    }
 }
 
 /// The call goes on when its appends have found another group: its answer is how a member shows that it is well again.
-async fn call<C: Cargo>(net: Net, member: PeerId, batch: Vec<(C, Reply)>, lags: Arc<Mutex<Lags>>) {
-    let (all, replies): (Vec<_>, Vec<_>) =
-        batch.into_iter().filter(|(_, reply)| !reply.delivery.is_closed()).unzip();
-    if all.is_empty() {
+async fn call<C: Cargo>(
+    net: Net,
+    member: PeerId,
+    batch: Vec<Waiting<C>>,
+    lags: Arc<Mutex<Lags>>,
+    unasked: Arc<Semaphore>,
+) {
+    let (mut all, mut notices, mut replies, mut later) = (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+    for (item, reply) in batch.into_iter().filter(|(_, reply)| !reply.delivery.is_closed()) {
+        match item {
+            Item::Piece(cargo) => {
+                all.push(cargo);
+                replies.push(reply);
+            }
+            Item::Notice(notice) => {
+                notices.push(notice);
+                later.push(reply);
+            }
+        }
+    }
+    replies.append(&mut later);
+    if replies.is_empty() {
         return;
     }
-    let sent = Instant::now();
-    lags.lock().called(member, sent);
-    let receipts = watched(&net, member, UNWATCHED, C::put(&net, member, all, &replies)).await;
-    lags.lock().ended(member, sent, Instant::now());
-    let receipts = receipts.into_iter().flatten();
-    replies.into_iter().zip(receipts).for_each(|(mut reply, receipt)| reply.receipt = receipt);
+    // Only pieces go to all members alike, so only their calls can be compared.
+    let sent = (!all.is_empty()).then(Instant::now).inspect(|&sent| lags.lock().called(member, sent));
+    let answers =
+        watched(&net, member, UNWATCHED, C::put(&net, member, all, notices, &replies, &unasked)).await;
+    sent.inspect(|&sent| lags.lock().ended(member, sent, Instant::now()));
+    let answers = answers.into_iter().flatten();
+    replies.into_iter().zip(answers).for_each(|(mut reply, answer)| reply.answer = answer);
 }
 
 /// The reply of a call to `peer`, which is pinged once the call has taken longer than is `usual`. Whether a peer is

@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::LONGEST;
-use super::receive::{Piece, Receipt};
+use super::receive::{Answer, Piece};
 use crate::Peer;
 use crate::append::Producer;
 
@@ -106,22 +106,22 @@ impl Slots {
 }
 
 impl Peer {
-    pub(super) async fn make_way_for_piece(&self, piece: &Piece) -> Result<Arrival<'_>, Receipt> {
+    pub(super) async fn make_way_for_piece(&self, piece: &Piece) -> Result<Arrival<'_>, Answer> {
         let Piece { staged, producer } = piece;
-        let slot = staged.piece.slot().ok_or(Receipt::Failed)?;
+        let slot = staged.piece.slot().ok_or(Answer::Failed)?;
         let (arrival, others) = self.0.writer.slots.arrive(slot, Some(staged.append));
         let Some(others) = others else { return Ok(arrival) };
         let is_same_rows = |other| Tag::of(other) == Tag::of(staged.append);
         // Waiting for it could be mutual, since pieces are stored in batches.
         if others.into_iter().any(is_same_rows) {
-            return Err(Receipt::Failed);
+            return Err(Answer::Failed);
         }
         let cleared = timeout(LONGEST, self.clear_other_slots(slot, is_same_rows)).await;
-        cleared.ok().and_then(Result::ok).ok_or(Receipt::Failed)?;
+        cleared.ok().and_then(Result::ok).ok_or(Answer::Failed)?;
         if producer.is_some()
-            && self.is_committed(staged.table, producer.clone()).await.or(Err(Receipt::Failed))?
+            && self.is_committed(staged.table, producer.clone()).await.or(Err(Answer::Failed))?
         {
-            return Err(Receipt::Repeated);
+            return Err(Answer::Repeated);
         }
         Ok(arrival)
     }

@@ -1,4 +1,4 @@
-//! A large piece is sent only when its member has said that its turn has come.
+//! Pieces are sent only when their member has said that their turn has come, but for a few small ones of each writer.
 //!
 //! A message is taken in whether or not there is room for it, and any number of writers may have a piece for the same member.
 //! So those that are on their way or wait for its disk have a bound, and the rest stay with their writers, who hold them anyway.
@@ -16,8 +16,9 @@ use tokio::time::sleep;
 
 use crate::Peer;
 
-/// A smaller piece is not worth the round trip.
-pub(super) const LARGE_BYTES: usize = 512 << 10;
+/// Of batches that one writer has sent a member without a turn, and has had no answer to. So a small append costs no round trip
+/// while the member keeps up, and all the writers of a cell add about [`BYTES_AT_ONCE`] when it does not.
+pub(in crate::append) const BYTES_UNASKED: usize = 128 << 10;
 /// It is small beside the room between the budget and the limit, since the member's own append may take all of the budget.
 const BYTES_AT_ONCE: usize = 16 << 20;
 /// A piece is copied when it is decoded, and again when it is written.
@@ -26,7 +27,8 @@ const COPIES: usize = 2;
 const TIME_TO_COME: Duration = Duration::from_secs(3);
 
 #[derive(Serialize, Deserialize)]
-pub(super) struct AwaitTurn {
+pub(in crate::append) struct AwaitTurn {
+    /// Of the first of the pieces that travel together.
     pub append: AppendId,
     pub bytes: usize,
 }

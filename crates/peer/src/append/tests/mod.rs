@@ -1,7 +1,9 @@
 //! Appends on whole peers in one process, whose disks can be made to hang or fail.
 
 mod post;
+mod receipts;
 mod retries;
+mod turns;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;

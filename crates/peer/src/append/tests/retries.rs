@@ -6,6 +6,7 @@ use layout::{AppendId, GroupId};
 use store::{Parcel, Staged};
 
 use super::*;
+use crate::Envelope;
 use crate::append::deliver::Piece;
 
 /// Every piece that was sent, by slot.
@@ -166,4 +167,25 @@ async fn a_fragment_waits_for_a_failed_attempt_at_its_rows_to_be_erased() {
     let stripe = taker.0.catalog.view().all_stripes().next().unwrap().id;
     eventually(|| taker.0.store.is_sealed(stripe)).await;
     assert_eq!(cluster.slots_on_disks(&sent), [1; 15]);
+}
+
+#[tokio::test]
+async fn rows_for_an_unchanged_table_are_refused_once_producers_are_forgotten() {
+    let cluster = Cluster::start(14).await;
+    let (peer, table) = (&cluster.peers[0], &cluster.table);
+    let append = async |table: &Arc<Table>, sequence| {
+        let column: ArrayRef = Arc::new(Int64Array::from(vec![7]));
+        let rows = RecordBatch::try_new(table.schema.arrow().clone(), vec![column; 4]).unwrap();
+        let producer = Some(("switch".into(), sequence));
+        let envelope = Envelope { producer, is_for_unchanged_table: true, ..Envelope::default() };
+        peer.append_in(table, rows, &envelope).await.map(|ack| ack.rows)
+    };
+    assert_eq!(append(table, 1).await, Ok(1));
+    // An order spares the producers that its peer has not seen commit.
+    peer.fresh_view().await.unwrap();
+    order_at(peer, Command::ForgetProducers { table: table.id, prefix: String::new() }).await;
+    let view = peer.fresh_view().await.unwrap();
+    assert_eq!(append(table, 2).await, Err(Error::Overtaken));
+    assert_eq!(append(view.table_by_id(table.id).unwrap(), 1).await, Ok(1));
+    assert_eq!(cluster.committed_rows().await, 2);
 }

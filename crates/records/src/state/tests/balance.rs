@@ -2,6 +2,7 @@
 
 use super::churn::Churn;
 use super::*;
+use crate::Loads;
 
 /// As a bulk load's appends are to a stripe of 250,000.
 const APPEND_ROWS: u64 = 40;
@@ -191,6 +192,50 @@ fn writers_with_one_lot_fill_their_stripes_and_spread_a_day() {
     let (stripes, day, _) = trickle(96);
     assert!(stripes < full * 5 / 4 && day < 2.0, "{stripes} stripes, and {day:.2} times the mean");
     assert!(trickle(6_480).0 > 2 * full);
+}
+
+/// Gives the stripes that a day of a cell's feed makes in so many homes, and the fullest peer's share of that day.
+fn feed(homes: usize, loads: impl Fn(Loads, &View) -> Loads) -> (usize, f64) {
+    /// Of 1,000 rows.
+    const APPENDS_A_LOT: u64 = 1600;
+    const APPENDS_WHILE_IDLE: u64 = 20;
+    let script = Script::new(140, 140, Settings::default());
+    let mut week = Week { churn: Churn::of(script, 1), appends: Vec::new() };
+    let script = &mut week.churn.script;
+    script.state.common.gate = format::Gate::at(format::V4);
+    let first_counted = if homes > 10 { 192 } else { 54 };
+    for time in (0..(first_counted + 96) * APPENDS_A_LOT).step_by(APPENDS_WHILE_IDLE as usize) {
+        let (lot, view, idle_since) = (time / APPENDS_A_LOT, script.followed.clone(), script.state.snapshot);
+        let loads = loads(view.loads(&script.state.settings), &view).for_lots(1);
+        let group = loads.choose(lot, view.writable(&[], &[])).unwrap().id;
+        (0..APPENDS_WHILE_IDLE).for_each(|_| _ = script.append(group, 1000, None));
+        for stripe in script.followed.clone().unsealed_stripes() {
+            if stripe.last == script.state.snapshot && lot >= first_counted {
+                week.appends.push((0, stripe.id));
+            }
+            if stripe.closed || stripe.last <= idle_since {
+                script.run(Command::CloseStripe { stripe: stripe.id });
+                script.report(stripe.id, stripe.group, 0..14);
+            }
+        }
+        if time % APPENDS_A_LOT == APPENDS_A_LOT / 2 {
+            script.regroup(&[]);
+        }
+        script.log.clear();
+    }
+    assert_eq!(week.homes(), homes);
+    let stripes = std::collections::BTreeSet::from_iter(week.appends.iter().map(|(_, id)| id)).len();
+    println!("{homes} homes: {stripes} stripes, and {:.2} times the mean", week.fullest(0..1));
+    (stripes, week.fullest(0..1))
+}
+
+#[test]
+fn a_feed_makes_about_one_stripe_for_each_lot() {
+    for homes in [10, 40] {
+        feed(homes, |loads, _| loads);
+        let (stripes, fullest) = feed(homes, Loads::without_open_stripes);
+        assert!(stripes < 96 * 5 / 4 && fullest < 2.0);
+    }
 }
 
 #[test]

@@ -150,6 +150,7 @@ fn two_tables_have_room_for_ten_times_larchmont_with_the_longest_names() {
         body: None,
         behind: None,
         generation: None,
+        pieces: None,
     };
     for table in [TableId(1), TableId(2)] {
         for name in (0..90_000).map(|switch| format!("{switch:0200}")) {

@@ -105,10 +105,18 @@ fn of_two_copies_in_one_entry_only_the_first_is_told_that_its_pieces_count() {
     let mut script = Script::small(14);
     script.state.common.gate.floor = format::V4;
     let copies = [(); 2].map(|()| script.proposal(script.commit(script.home().id, 5, Some(1))));
-    let told = script.write(copies.into());
-    let first = Outcome::Committed { snapshot: script.state.snapshot, rows: 5, behind: None };
-    assert_eq!(told, [Some(first), Some(Outcome::CommittedAlongside { rows: 5, behind: None })]);
-    assert_eq!((script.append(script.home().id, 5, Some(1)), script.rows()), (first, 5));
+    let &crate::Commit { group, append, .. } = copies[0].command.as_commit().unwrap();
+    let (told, snapshot) = (script.write(copies.into()), script.state.snapshot);
+    let again =
+        Outcome::CommittedBefore { snapshot, rows: 5, behind: None, by: crate::Pieces { group, append } };
+    assert_eq!(told, [Some(Outcome::Committed { snapshot, rows: 5, behind: None }), Some(again)]);
+
+    let (mut stored, parts) = script.state.clone().split();
+    for part in parts {
+        stored.put_back(postcard::from_bytes(&postcard::to_stdvec(&part).unwrap()).unwrap(), None);
+    }
+    script.state = stored;
+    assert_eq!((script.append(script.home().id, 5, Some(1)), script.rows()), (again, 5));
 }
 
 #[test]

@@ -6,12 +6,12 @@ use super::*;
 use crate::{AppendRequest, Behind, Cause, Purged, UpgradeStep};
 
 impl Script {
-    fn finalize_version_4(&mut self) {
+    pub(super) fn finalize_version_4(&mut self) {
         self.state.common.gate.active = format::V4;
         assert_eq!(self.run(Command::Upgrade(UpgradeStep::Finalize(format::V4))), Outcome::Done);
     }
 
-    fn at_version_4() -> Script {
+    pub(super) fn at_version_4() -> Script {
         let mut script = Script::small(14);
         script.finalize_version_4();
         script
@@ -23,13 +23,13 @@ impl Script {
         self.run(Command::Commit(Commit { request, ..commit }))
     }
 
-    fn purge_all(&mut self) {
+    pub(super) fn purge_all(&mut self) {
         self.run(Command::Purge { what: Purged::All, seen: self.state.snapshot });
     }
 }
 
 fn of_a_dropped_table(latest: u64) -> Outcome {
-    Outcome::Refused(Refusal::SequenceOfDroppedTable { latest })
+    Outcome::Refused(Refusal::SequenceOfDroppedTable { latest, note: Default::default() })
 }
 
 fn is_committed(outcome: Outcome) -> bool {

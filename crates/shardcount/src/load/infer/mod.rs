@@ -16,7 +16,7 @@ use arrow::array::ArrayRef;
 use arrow::datatypes::{DataType, FieldRef};
 use arrow::ipc::reader::StreamReader;
 use columns::Tally;
-use front::body::csv::Kind;
+use front::body::csv::{Kind, is_missing};
 use front::body::{self, EmptyRows, Flaw, text};
 use guess::Guess;
 use itertools::Itertools;
@@ -96,6 +96,8 @@ fn from_json(chunk: &Chunk, set_aside: bool) -> Result<Columns> {
     let column = |(key, values): (String, Vec<(usize, &str)>)| {
         let (mut tally, has_numbers) =
             (Tally::default(), values.iter().any(|(_, it)| text::double(it).is_ok()));
+        // JSON has its own NULL, so a word for a missing value is text, and only a column of text can keep it.
+        let has_gaps = values.iter().any(|(_, it)| it.starts_with('"') && is_missing(it.trim_matches('"')));
         for (line, value) in values {
             let (is_string, bare) = (value.starts_with('"'), value.trim_matches('"'));
             let guess = match value {
@@ -107,7 +109,10 @@ fn from_json(chunk: &Chunk, set_aside: bool) -> Result<Columns> {
             };
             tally.add(guess, line);
         }
-        tally.choose(&key, set_aside).map(|guess| (key, guess.name().into()))
+        tally
+            .choose(&key, set_aside)
+            .or_else(|odd| if has_gaps { Ok(Guess::Text) } else { Err(odd) })
+            .map(|guess| (key, guess.name().into()))
     };
     values.into_iter().map(column).collect()
 }
