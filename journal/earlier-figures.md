@@ -56,7 +56,7 @@ Each began from a copy of the loaded disks with all peers just started, and wait
 Every answer was checked. None was wrong, and no query failed or was refused. At the usual rate the busiest machine was 60 to 64% busy, and the largest peer had 171 MiB of private memory.
 A byte of CSV took 0.38 bytes of disk, and 0.22 more for mirrors. [The journal](where-the-time-goes.md) says where the time goes, and what gives way at six times the rate and under unforeseen queries.
 
-On [another slow set](a-cell-with-mirrors.md), version 3 had p99s of 2,800, 10,368 and 10,689, where an earlier build of version 4 had 1,180 and 1,601. That build [once did not come to rest](../docs/known-issues.md#outages-and-overload) after a start.
+On [another slow set](a-cell-with-mirrors.md), version 3 had p99s of 2,800, 10,368 and 10,689, where an earlier build of version 4 had 1,180 and 1,601. That build [once did not come to rest](../README.md#known-issues) after a start.
 Bulk loads took 48,000 to 56,000 rows a second for each core, so 60,000 is **missed**. In the two latest, the largest peer had 241 and 791 MiB, so 256 is **missed**.
 
 ```sh

@@ -1,4 +1,4 @@
-"""Marks the tests of bugs that are still open. Each has an entry in docs/known-issues.md and a file in journal/bugs."""
+"""Marks the tests of bugs that are still open. Each has a line in the README's known issues and a file in journal/bugs."""
 import contextlib
 from collections.abc import Iterator
 

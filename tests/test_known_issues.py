@@ -20,8 +20,8 @@ def unfixed():
 
 
 def test_the_manual_describes_just_the_bugs_that_are_not_fixed():
-    section = (ROOT / "docs/known-issues.md").read_text()
-    entries = re.findall(r"^\| .*\]\(\.\./(journal/bugs/(\d+)-.*?)\) \|$", section, re.MULTILINE)
+    section = (ROOT / "README.md").read_text().split("\n## Known issues\n")[1]
+    entries = re.findall(r"^\| .*\]\((journal/bugs/(\d+)-.*?)\) \|$", section, re.MULTILINE)
     assert {int(number): link for link, number in entries} == unfixed()
 
 

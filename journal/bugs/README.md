@@ -6,7 +6,7 @@ Numbers up to 999 were found while those were being fixed, and have gaps. Bugs 1
 
 Bugs from 1700 were found at commit 80fad5c5, or while those of it were being ended.
 
-Those that are open or partly fixed are the [known issues](../../docs/known-issues.md). What is left of a *limit* is a case that [no program can tell](../../docs/limits.md#what-cannot-be-told-apart) from another. [costs-of-the-fixes.md](../costs-of-the-fixes.md) gathers the costs.
+Those that are open or partly fixed are the [known issues](../../README.md#known-issues). What is left of a *limit* is a case that [no program can tell](../../docs/limits.md#what-cannot-be-told-apart) from another. [costs-of-the-fixes.md](../costs-of-the-fixes.md) gathers the costs.
 
 | | bug | state |
 | ---: | --- | --- |
