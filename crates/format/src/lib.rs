@@ -28,7 +28,7 @@ use std::any::type_name;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub use crate::version::{Gate, Program, Unsupported, V3, V4, Version};
+pub use crate::version::{Gate, Program, Unsupported, V3, V4, V5, Version};
 
 /// Why a record with a sound checksum cannot be used.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

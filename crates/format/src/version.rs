@@ -19,8 +19,11 @@ impl Version {
 /// Commit 80fad5c5.
 pub const V3: Version = Version(3);
 
-/// The draft. What commit 80fad5c5 would not understand waits until the [`Gate`] has reached this.
+/// Commit b1d9199f.
 pub const V4: Version = Version(4);
+
+/// The draft. What commit b1d9199f would not understand waits until the [`Gate`] has reached this.
+pub const V5: Version = Version(5);
 
 impl fmt::Display for Version {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

@@ -20,7 +20,7 @@ use crate::{Error, Peer, Permit};
 
 /// This binary.
 pub const PROGRAM: Program = Program {
-    newest: format::V4,
+    newest: format::V5,
     oldest: format::V3,
     release: [
         number(env!("CARGO_PKG_VERSION_MAJOR")),
