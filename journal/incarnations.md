@@ -26,7 +26,7 @@ The first design had a peer follow any five with a higher N. That was dropped on
 | An old trial is started after a real restore | Its peers follow, and take the real peers' places | Peers do not count that know the caller's id at another address |
 
 A peer on an empty disk may have one living seed, or be found only by callers. It has no log to lose, so it takes one word, after 5 s in which nobody of its own incarnation has told it of a cluster.
-It takes no caller's word for an incarnation in which a seed has called from another address. So a trial can capture an empty peer only if the real cluster is silent, and none of the trial's callers is a seed. Emptying it again undoes that.
+It takes no caller's word for an incarnation in which a seed has called from another address. That was not enough ([3006](bugs/3006-a-trial-takes-in-a-real-peer.md)), so the caller must also know the peer's seeds at their addresses.
 
 Following is a restart of the process. Changing sides in place would race with a list of voters that is on its way.
 
@@ -55,7 +55,7 @@ The offset is that of a clock which is late enough, so N must be a number that a
 
 ## Which log the copies are
 
-A directory that had the command and no copy may hold a later log. Until a peer has seen the restored catalog work, it takes the fifth best log of a survey for the best (`consensus::seat::restored`, [1780](bugs/1780-restore-on-a-later-directory.md)).
+A directory that had the command and no copy may hold a later log. Until a peer has seen the restored catalog work, it takes the fifth best log of a survey for the best (`consensus::seat::restored`, [1780](bugs/1780-restore-on-a-later-directory.md)). Since version 5 the logs tell that themselves: see [the present history](present-history.md).
 
 ## Which N is too low
 

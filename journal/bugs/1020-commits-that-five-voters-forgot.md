@@ -26,4 +26,6 @@ Each acknowledgement waits for its receipts.
 
 **Before version 4 is final** there are no receipts, so the old window of a second or two stays.
 
-**Tests.** `recovery/test_commits_that_five_voters_forgot.py`; `recovery/test_doubt_without_a_time_limit.py`; `recovery/test_receipts_before_the_answer.py`; `simulate --deletions` with the seeds 40, 45, 48, 108 and 168.
+**A worse form.** An independent review showed that five old logs were enough, since the four sound voters had not synced their note of the commit when the power failed. That failed 4 of 4 times at b1d9199f. The receipts end it too.
+
+**Tests.** `recovery/test_five_old_logs_and_a_power_cut.py`; `recovery/test_commits_that_five_voters_forgot.py`; `recovery/test_doubt_without_a_time_limit.py`; `recovery/test_receipts_before_the_answer.py`; `simulate --deletions` with the seeds 40, 45, 48, 108 and 168.

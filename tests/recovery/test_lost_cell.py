@@ -39,8 +39,8 @@ def test_rows_on_thirteen_running_peers_reach_the_trash(lost_cell, emptied):
     cluster, end = lost_cell
     cluster.kill(*NEWCOMERS)
     end.recover()
-    cluster.restart(NEWCOMERS[-1], empty=emptied)
-    cluster.restart(*NEWCOMERS[:-1])
+    cluster.restart(NEWCOMERS[0], empty=emptied)
+    cluster.restart(*NEWCOMERS[1:])
     if emptied:
         eventually(lambda: status(cluster)["salvage"]["unreadable_rows"], "the search")
         assert "add peers" in cluster.command("status")

@@ -1,11 +1,25 @@
 """Whatever a client has heard is committed reaches the trash, though every voter forgets it and the power takes all that was not synced."""
+import shutil
 import time
 
 import pytest
 
 from cluster import eventually
 from installation import within
-from recovery.lost_end import ask, by_every_route, files, forget, given_up, keepers_of_receipts, lose_receipts, start_patient, status, uncertain, voters_now
+from recovery.lost_end import (
+    LostEnd,
+    ask,
+    by_every_route,
+    files,
+    forget,
+    given_up,
+    keepers_of_receipts,
+    lose_receipts,
+    start_patient,
+    status,
+    uncertain,
+    voters_now,
+)
 
 
 def assert_comes_back(cluster, table, rows):
@@ -91,3 +105,15 @@ def test_pieces_wait_for_the_last_receipt_when_four_of_the_five_disks_are_emptie
     time.sleep(25)
     cluster.restart(late)
     assert_comes_back(cluster, "t", [[1, 7]])
+
+
+def test_an_append_is_not_uncertain_though_its_writers_disk_is_emptied(start_cluster):
+    cluster = start_patient(start_cluster, peers=15)
+    end = LostEnd(cluster)
+    writer = end.others[0]
+    eventually(lambda: cluster.append("t", "b,v\n1,7\n", producer="p", sequence=1, peer=writer), "the append")
+    end.stop(blackout=True)
+    shutil.rmtree(home := cluster.directory / f"p{writer}")
+    (home / "catalog").mkdir(parents=True)
+    end.resume()
+    assert given_up(cluster) == [("t", 1)]

@@ -75,3 +75,21 @@ def test_a_second_restore_with_the_same_number_shares_no_snapshot_and_no_log_wit
         restored.discard(int(status(cluster)["catalog"]["leader"][1:]))
     assert [outcome(cluster, COUNT, snapshot=it) for it in given_out[0]] == ["unknown_snapshot"] * 30
     assert counts(cluster) == {31}
+
+
+def test_an_old_disk_beside_late_voters_does_not_take_a_restored_cluster_back(cluster, tmp_path):
+    """One disk is bad in all, and at most four peers are away at a time. So five voters have never seen the restored catalog."""
+    voters, after = voters_now(cluster), above_all(cluster)
+    old, away, late = voters[4], voters[5:9], voters[9:]
+    cluster.kill(*ALL)
+    declare(cluster, ALL, after)
+    copy_out(cluster, tmp_path / "declared", [old])
+    cluster.restart(*set(ALL) - set(late))
+    ask(cluster, "CREATE TABLE IF NOT EXISTS since (a INT, b INT)")
+    cluster.kill(*cluster.healthy())
+
+    put_back(cluster, tmp_path / "declared", [old])
+    cluster.restart(*set(ALL) - set(away))
+    assert outcome(cluster, "SELECT count(*) FROM since") == [[0]]
+    cluster.restart(*away)
+    assert status(cluster)["catalog"]["lost_snapshot"] is None

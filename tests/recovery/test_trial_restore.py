@@ -9,8 +9,8 @@ from cluster import PATIENCE, eventually, own_address, program
 from installation import within
 from known_issues import BugShown, open_bug, shows_the_bug
 from operator_tools import copy_out, put_back
-from recovery.lost_end import PATIENT, files
-from recovery.restoring import above_all, declare, incarnation_file, trial_of
+from recovery.lost_end import PATIENT, files, voters_now
+from recovery.restoring import above_all, declare, file_of, incarnation_file, trial_of
 from test_after_recover import start_twin
 
 ALL, COUNT = range(14), "SELECT count(*) FROM t"
@@ -105,6 +105,34 @@ def test_a_trial_with_the_command_takes_no_place_and_is_followed_by_nobody(live_
     cluster.deliver("t", "a,b\n1,1\n")
     assert (counts(cluster), counts(trial)) == ({3}, {5})
     assert cluster.status()["catalog"]["lost_snapshot"] is None
+
+
+def test_a_trial_does_not_take_in_a_real_peer_with_a_new_disk(start_cluster, tmp_path):
+    """Only the trial's failure detector calls a peer that is down, and in a large cluster that is none of its seeds."""
+    cluster, broken, others = start_cluster(peers=16, flags=PATIENT), 15, range(15)
+    cluster.ask("CREATE TABLE t (a INT, b INT)")
+    cluster.deliver("t", "a,b\n1,1\n")
+    cluster.kill(broken)
+    eventually(lambda: (it := cluster.status())["peers"]["down"] and it["catalog"]["complete"], "the cluster to do without it")
+    seed = next(peer for peer in reversed(others) if peer not in voters_now(cluster))
+    cluster.kill(*others)
+    copy_out(cluster, tmp_path / "backup", others)
+    (tmp_path / f"backup/p{broken}").mkdir()
+    trial = trial_of(cluster, tmp_path / "backup", tmp_path / "trial", own_address())
+    file = json.loads(file_of(cluster, broken).read_text())
+    file["peer"]["seeds"] = [it for it in file["peer"]["seeds"] if it[0] == seed]
+    file_of(cluster, broken).write_text(json.dumps(file))
+
+    with contextlib.ExitStack() as stack:
+        stack.callback(trial.stop)
+        declare(trial, others, 10**14)
+        trial.restart(*others)
+        trial.deliver("t", "a,b\n1,1\n")
+        trial.kill(seed)
+        cluster.restart(broken, empty=True, wait=False)
+        assert not within(12, incarnation_file(cluster, broken).exists)
+        cluster.restart(*others)
+        assert eventually(lambda: cluster.rows(COUNT, peer=broken), "an answer") == [[1]]
 
 
 def test_an_earlier_trial_does_not_follow_a_real_restore(live_and_trial, tmp_path):

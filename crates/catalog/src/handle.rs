@@ -137,7 +137,7 @@ impl Catalog {
             recent_tokens: Default::default(),
         });
 
-        recovery.check_saved_note().await?;
+        recovery.load_note().await?;
         whereabouts::check_alone(&link, &routes, arbiters.own_stored_address()).await?;
         seat.start(steward, orders).await?;
         // Either these or the addresses in the roster on disk may be out of date, so both are tried.
@@ -149,7 +149,7 @@ impl Catalog {
         courier.start();
         joiner.start();
         reader.start();
-        link.spawn(tokens.clone().keep());
+        link.spawn(tokens.clone().keep(link.net.is_being_restored()));
         link.spawn(gate.clone().keep());
         link.spawn(whereabouts::note_own(link.clone(), gate.clone()));
         whereabouts::serve(&link, views.clone());
@@ -283,6 +283,13 @@ impl Catalog {
     /// Call this before deleting a stripe that the view lacks, so that a `recover` which brings the stripe back hears why.
     pub async fn note_deletions(&self) {
         self.0.recovery.await_note().await;
+    }
+
+    /// Returns once nothing that a `recover` would be told from this peer's disk is of the history that a restore has abandoned.
+    /// Call it when the view is of the restored catalog.
+    pub async fn outlive_abandoned_notes(&self) {
+        self.0.recovery.outlive_abandoned_note().await;
+        _ = self.0.tokens.is_followed.subscribe().wait_for(|&it| it).await;
     }
 
     /// Returns once this peer's disk has the gate as of `snapshot`, or a later one. `hint` is a peer that has that view.

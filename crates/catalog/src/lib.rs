@@ -40,7 +40,7 @@ mod whereabouts;
 mod window;
 
 pub use config::{Config, Founding};
-pub use consensus::{GAP, VOTERS};
+pub use consensus::{GAP, VOTERS, believed};
 pub use error::CatalogError;
 pub use feed::Following;
 pub use gate::{check_saved_gate, demand_version};

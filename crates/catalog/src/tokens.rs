@@ -13,6 +13,7 @@ use layout::Snapshot;
 use parking_lot::Mutex;
 use records::{Access, Author};
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use crate::views::Views;
@@ -39,6 +40,8 @@ pub(crate) struct TokenFile {
     saved: Option<Tokens>,
     copy: Option<Tokens>,
     pub revoked: Mutex<Vec<Author>>,
+    /// Whether the disk has had the list of some view.
+    pub is_followed: watch::Sender<bool>,
 }
 
 impl TokenFile {
@@ -47,7 +50,14 @@ impl TokenFile {
         let read = move || ([FILE, COPY].map(|file| files::read(&*disk, file)), files::read(&*disk, REVOKED));
         let ([saved, copy], revoked) = host.blocking(read).await;
         let revoked = revoked?.pop().unwrap_or_default().into();
-        Ok(TokenFile { host, views, saved: saved?.pop(), copy: copy?.pop(), revoked })
+        Ok(TokenFile {
+            host,
+            views,
+            saved: saved?.pop(),
+            copy: copy?.pop(),
+            revoked,
+            is_followed: Default::default(),
+        })
     }
 
     /// The latest list that this peer has anywhere.
@@ -74,8 +84,17 @@ impl TokenFile {
         revoked.drain(..excess);
     }
 
-    pub async fn keep(self: Arc<Self>) {
-        let (mut views, mut saved) = (self.views.watch(), self.saved.clone().map(|it| it.access));
+    /// If this peer `is_being_restored`, a list that is ahead of the first view is of the abandoned history, whatever tokens it has.
+    pub async fn keep(self: Arc<Self>, is_being_restored: bool) {
+        let mut views = self.views.watch();
+        let Ok(first) = views.wait_for(|view| view.snapshot().0 > 0).await.map(|view| view.clone()) else {
+            return;
+        };
+        let is_abandoned = |it: &Tokens| is_being_restored && it.snapshot > first.snapshot();
+        let is_sound = !self.saved.iter().chain(&self.copy).any(is_abandoned);
+        let mut saved = self.saved.clone().filter(|_| is_sound).map(|it| it.access);
+        self.is_followed.send_replace(saved.as_ref().is_some_and(|it| it.has_tokens_of(first.access())));
+        drop(first);
         let mut before = self.saved.clone().or(self.copy.clone());
         loop {
             let changed = views.wait_for(|view| {
@@ -102,6 +121,8 @@ impl TokenFile {
                 tracing::warn!(%error, "cannot save the list of tokens");
                 saved = None;
                 sleep(files::WRITE_AGAIN).await;
+            } else {
+                self.is_followed.send_replace(true);
             }
         }
     }

@@ -12,7 +12,7 @@ use consensus::Link;
 use futures::future::{BoxFuture, join_all};
 use layout::Snapshot;
 use net::{PeerId, Request};
-use records::{Command, Outcome, Proposal, Proposer, Receipt, Refusal, State};
+use records::{Command, Outcome, Proposal, Proposer, Purpose, Receipt, Refusal, State};
 use serde::{Deserialize, Serialize};
 
 use crate::machine::{Seat, Voter};
@@ -54,12 +54,12 @@ impl GuardPost {
         warrant: Option<Warrant>,
         write: impl FnOnce(Vec<Proposal>) -> F,
     ) -> Option<Vec<Receipt>> {
-        let needs_a_look = proposals.iter().any(|it| it.command.proposer() != Proposer::AnyPeer);
+        let needs_a_look =
+            proposals.iter().any(|it| it.command.proposer() != Proposer::AnyPeer || replaces_a_home(it));
         let Some(guard) = self.0.get().filter(|_| needs_a_look) else { return write(proposals).await };
         let state = voter.replica.read(|state| state.0.clone());
         let is_administrator = warrant.is_some_and(|warrant| guard.is_administrator(&state, warrant));
-        let verdicts =
-            proposals.iter_mut().map(|it| passes(&**guard, &state, &mut it.command, is_administrator));
+        let verdicts = proposals.iter_mut().map(|it| passes(&**guard, &state, it, is_administrator));
         let verdicts = join_all(Vec::from_iter(verdicts)).await;
         drop(state);
         let passed =
@@ -69,7 +69,16 @@ impl GuardPost {
     }
 }
 
-async fn passes(guard: &dyn Guard, state: &State, command: &mut Command, is_administrator: bool) -> bool {
+fn replaces_a_home(proposal: &Proposal) -> bool {
+    matches!(proposal.command, Command::FormGroup { purpose: Purpose::Successor(_), .. })
+}
+
+async fn passes(guard: &dyn Guard, state: &State, proposal: &mut Proposal, is_administrator: bool) -> bool {
+    // It may be for a drain that a `recover` has given up since. The state itself refuses the moves of that time.
+    if replaces_a_home(proposal) && state.common.lost.last().is_some_and(|lost| proposal.born < lost.end) {
+        return false;
+    }
+    let command = &mut proposal.command;
     match command.proposer() {
         Proposer::AnyPeer => true,
         Proposer::Administrator | Proposer::PeerWithGrounds if is_administrator => true,

@@ -26,6 +26,7 @@ pub use raft::quorum::{FEWEST_VOTERS, quorum};
 pub use raft::replica::Replica;
 pub use raft::{LogId, Voter};
 pub use seat::rejoin::without_those_left_behind;
+pub use seat::restored::{Present, believed};
 pub use seat::survey::{Heard, Standing, best, surely_best};
 pub use seat::{Orders, Owner, Seat, SeatConfig};
 

@@ -151,7 +151,7 @@ impl Net {
             match Hello::read(&mut stream).await? {
                 (hello, Terms { speaks, root, restored }) if hello.id == peer => {
                     self.check_root(peer, root)?;
-                    self.check_incarnation(&hello, restored, true)?;
+                    self.check_incarnation(&mut stream, &hello, restored, true).await?;
                     self.meet(peer, speaks).map(|()| (stream, hello))
                 }
                 (hello, ..) => Err(io::Error::other(format!("{address} is {}", hello.id))),
@@ -208,7 +208,7 @@ impl Net {
         }
         self.0.hello.write(self.terms(Some(&hello)), &mut stream).await?;
         self.check_root(hello.id, root)?;
-        self.check_incarnation(&hello, restored, false)?;
+        self.check_incarnation(&mut stream, &hello, restored, false).await?;
         if hello.id == self.me() {
             self.hear_twin(stream, hello).await;
             return Err(io::Error::other("the caller has this peer's id"));

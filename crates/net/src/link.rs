@@ -131,6 +131,14 @@ impl Net {
         state.stated.clone().filter(|_| state.is_connected())
     }
 
+    pub(crate) fn last_learned(&self, peer: PeerId) -> Option<String> {
+        let link = self.0.links.read().get(&peer).cloned();
+        match link {
+            Some(link) => link.state.lock().address.clone(),
+            None => self.0.strangers.lock().get(&peer).map(ToString::to_string),
+        }
+    }
+
     /// Whether it has an address for `peer`, and that is not this one.
     pub(crate) fn knows_elsewhere(&self, peer: PeerId, address: &str) -> bool {
         let link = self.link(peer);

@@ -133,6 +133,7 @@ impl Peer {
         let net = Net::start(net::Config { id, listen, advertise, credentials }, host.clone()).await?;
         net.run_as(program, floor);
         saved_incarnation.tell(&net);
+        net.set_seeds(seeds.clone());
         net.require_root(access::digest_of_root(&config));
         revoked.iter().for_each(|&peer| net.revoke(peer));
         net.require_witnesses();

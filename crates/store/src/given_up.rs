@@ -69,6 +69,10 @@ impl Store {
         index.withheld.extend(appends.into_iter().filter_map(|append| index.staged.remove_entry(&append)));
     }
 
+    pub fn birth_of_loose(&self, append: AppendId) -> Option<Snapshot> {
+        Some(self.0.index.lock().loose(append)?.born)
+    }
+
     pub fn has_loose_pieces(&self) -> bool {
         let index = self.0.index.lock();
         !index.staged.is_empty() || !index.withheld.is_empty()

@@ -16,7 +16,7 @@ use records::panel::{Ayes, Panel, Panels, Quorum};
 use records::{Command, Proposal};
 use tokio::time::{Instant, sleep};
 
-use super::{Arbiters, Motion};
+use super::{Arbiters, Motion, Ruling};
 use crate::machine::Voter;
 
 const TICK: Duration = Duration::from_millis(500);
@@ -85,9 +85,10 @@ impl Arbiters {
             return self.set_panels(voter, if agreed == panels { Arc::new(changed) } else { agreed }).await;
         }
         let (known, vouch) = (panels.edition, Motion::Vouch { log_end });
+        let has_stored = |ruling: &Ruling| ruling.stored.is_some_and(|it| self.rank(it) >= self.rank(known));
         let ask = async |peer| match self.put(&vouch, peer, known).await? {
             // Its disk is new, or it has not heard that the last change is over. A recovery would still need the panel before.
-            ruling if ruling.stored < Some(known) => self.put(&store, peer, known).await.or(Some(ruling)),
+            ruling if !has_stored(&ruling) => self.put(&store, peer, known).await.or(Some(ruling)),
             ruling => Some(ruling),
         };
         let poll = async |peer| {
@@ -98,7 +99,7 @@ impl Arbiters {
             }
         };
         let rulings = join_all(wanted.0.iter().map(|arbiter| poll(arbiter.id))).await;
-        let all_know = rulings.iter().all(|it| it.as_ref().is_some_and(|(_, it)| it.stored >= Some(known)));
+        let all_know = rulings.iter().all(|it| it.as_ref().is_some_and(|(_, it)| has_stored(it)));
         let answered: Ayes =
             rulings.into_iter().flatten().map(|(peer, ruling)| (peer, ruling.process)).collect();
         let next = wanted.clone().naming(&answered, &panels.sitting);
@@ -116,7 +117,10 @@ impl Arbiters {
         if !next.has_quorum(Quorum::Change, &answered) {
             return None;
         }
-        self.set_panels(voter, Arc::new(panels.changing_to(next))).await
+        // A `recover` of version 4 would begin the steps anew.
+        let may_leap = voter.replica.read(|state| state.common.gate.floor >= format::V5);
+        let changing = panels.changing_to(next).at_least_at(if may_leap { self.first_step() } else { 0 });
+        self.set_panels(voter, Arc::new(changing)).await
     }
 
     async fn set_panels(&self, voter: &Voter, panels: Arc<Panels>) -> Option<Look> {

@@ -178,8 +178,17 @@ impl Arbiters {
             agrees,
             process: self.link.process,
             stored: stored.as_ref().map(|panels| panels.edition),
-            newer: stored.filter(|panels| panels.edition > request.known),
+            newer: stored.filter(|panels| self.rank(panels.edition) > self.rank(request.known)),
         })
+    }
+
+    /// The steps of the editions leap at a restore just as the terms do.
+    fn first_step(&self) -> u64 {
+        self.link.net.incarnation().first_term()
+    }
+
+    pub(crate) fn rank(&self, edition: Edition) -> (bool, Edition) {
+        edition.rank(self.first_step())
     }
 
     /// Those of a recovery do not count once this peer has gone back to a roster from before that.
@@ -202,7 +211,8 @@ impl Arbiters {
             return Ok(false);
         }
         let (disk, stored) = (self.link.host.disk().clone(), self.stored.clone());
-        let is_news = self.stored_panels().is_none_or(|stored| stored.edition < panels.edition);
+        let is_news =
+            self.stored_panels().is_none_or(|stored| self.rank(stored.edition) < self.rank(panels.edition));
         // The lock goes with the work, which runs to its end even if the caller hangs up.
         let store = move || {
             let _storing = storing;
@@ -331,7 +341,7 @@ impl Arbiters {
                     biased;
                     Some(agreed) = later.next() => if let Some(agreed) = agreed { return Some(agreed) },
                     Some((peer, ruling)) = rulings.next() => match ruling {
-                        Some(Ruling { newer: Some(newer), .. }) if newer.edition > newest => {
+                        Some(Ruling { newer: Some(newer), .. }) if self.rank(newer.edition) > self.rank(newest) => {
                             newer.arbiters().for_each(|it| self.link.net.learn(it.id, &it.address));
                             newest = newer.edition;
                             let anew = self.carry_until(motion, suffice, newer, others);

@@ -3,11 +3,13 @@
 //! A view, and so a peer's note, has only its own cell's. But one peer's word that the log was cut binds the next recovery in
 //! every cell, also in those that are off. So after a recovery each peer of several cells fetches them all from a voter.
 
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use consensus::Backoff;
 use format::{Kind, files};
+use host::Disk;
 use net::{PeerId, Request, timing};
 use records::{Cuts, View};
 use serde::{Deserialize, Serialize};
@@ -25,6 +27,15 @@ pub(crate) struct TellAllCuts;
 impl Request for TellAllCuts {
     type Reply = Cuts;
     const NAME: &'static str = "catalog.tell_all_cuts";
+}
+
+/// Empties the file if it has a cut that the view lacks.
+pub(super) fn forget_all_but(disk: &dyn Disk, view: &View) -> io::Result<()> {
+    let saved = files::read(disk, FILE).unwrap_or_default();
+    if saved.iter().flat_map(|cuts| &cuts.entries).any(|cut| !view.common().cuts.contains(cut)) {
+        files::replace(disk, FILE, [Cuts::default()])?;
+    }
+    Ok(())
 }
 
 impl Recovery {
@@ -57,7 +68,8 @@ impl Recovery {
     }
 
     pub async fn tell_all_cuts(self: Arc<Self>, _: PeerId, _: TellAllCuts) -> Option<Cuts> {
-        let saved = self.read(FILE).await.unwrap_or_default();
+        let is_abandoned = self.is_abandoned(&self.note.borrow(), &self.views.view());
+        let saved = self.read(FILE).await.filter(|_| !is_abandoned).unwrap_or_default();
         let Some(voter) = self.seat.voter() else { return Some(saved) };
         let state = voter.replica.read(|state| state.0.clone());
         Some(state.common.cells.keys().map(|&cell| state.view(cell).cuts()).fold(saved, Cuts::union))
@@ -65,10 +77,13 @@ impl Recovery {
 
     /// These answers are large, so only `peers` give all cells' cuts. The arbiters are among them.
     pub async fn noted_cuts(&self, peers: impl Iterator<Item = PeerId> + Clone) -> Cuts {
-        let mut told = self.ask_all(peers.clone(), TellCuts).await;
-        if told.iter().any(|cuts| !cuts.entries.is_empty()) {
-            told.extend(self.ask_each(peers, TellAllCuts).await);
+        let mut told = self.replies_of(self.and_connected(peers.clone()), TellCuts).await;
+        if told.iter().any(|(_, cuts)| !cuts.entries.is_empty()) {
+            told.extend(self.replies_of(peers, TellAllCuts).await);
         }
-        told.into_iter().fold(Cuts::default(), Cuts::union)
+        let entries = told.iter().flat_map(|(peer, cuts)| cuts.entries.iter().map(|&cut| (*peer, cut)));
+        let present = self.believed(entries.collect()).await;
+        let told = told.into_iter().map(|(_, cuts)| cuts).filter(|cuts| cuts.entries.is_subset(&present));
+        told.fold(Cuts::default(), Cuts::union)
     }
 }

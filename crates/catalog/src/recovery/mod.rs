@@ -16,9 +16,11 @@ mod revocations;
 mod search;
 mod tail;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use consensus::Link;
+use net::PeerId;
 use records::Access;
 use tokio::sync::{Mutex, watch};
 use tokio::time::Instant;
@@ -65,5 +67,11 @@ impl Recovery {
         self.link.serve(self, Recovery::tell_floor);
         self.link.serve(self, Recovery::tell_revoked);
         self.link.spawn(self.clone().repeat_revocations());
+    }
+
+    /// What of the peers' notes is of the present history. See [`consensus::believed`].
+    async fn believed<T: Ord>(&self, told: Vec<(PeerId, T)>) -> BTreeSet<T> {
+        let tellers = BTreeSet::from_iter(told.iter().map(|&(peer, _)| peer));
+        consensus::believed(told, &self.seat.served(tellers.into_iter().collect()).await)
     }
 }

@@ -8,6 +8,7 @@
 //!
 //! A history that a restore has abandoned shares that entry too, and its deleted rows are back. But a stripe outlasts four deletions,
 //! and each member notes before it deletes. So a deletion is repeated only if more than four peers have noted it.
+//! A peer replaces such a note as soon as it has a view of the restored catalog, and until then its cuts need five too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -171,20 +172,36 @@ impl Request for TellCuts {
 }
 
 impl Recovery {
+    /// Whether the note is from before the last restore, and the view is from after it and does not show the note's last entry.
+    pub(super) fn is_abandoned(&self, note: &Note, view: &View) -> bool {
+        let is_restored = |entry: EntryId| self.link.net.incarnation().has_term(entry.leader.term);
+        note.history.as_ref().zip(view.last()).is_some_and(|(&(noted, _), last)| {
+            !is_restored(noted) && is_restored(last) && !view.term_ends().has(last, noted)
+        })
+    }
+
+    /// See [`crate::Catalog::outlive_abandoned_notes`].
+    pub async fn outlive_abandoned_note(&self) {
+        _ = self.note.subscribe().wait_for(|note| !self.is_abandoned(note, &self.views.view())).await;
+    }
+
     pub async fn keep_note(self: Arc<Self>) {
         let disk = self.link.host.disk().clone();
         self.link.host.blocking(move || files::hold_place(&*disk, FILE.name)).await;
-        self.note.send_replace(self.read(FILE).await.unwrap_or_default());
         let (mut views, mut wanted) = (self.views.watch(), self.note_wanted.subscribe());
         loop {
-            let saved = self.note.borrow().snapshot;
+            let saved = self.note.borrow().clone();
             tokio::select! {
                 biased;
-                _ = views.wait_for(|view| self.note.borrow().is_behind(view)) => {}
-                _ = wanted.wait_for(|&wanted| wanted > saved) => {}
+                _ = views.wait_for(|view| saved.is_behind(view) || self.is_abandoned(&saved, view)) => {}
+                _ = wanted.wait_for(|&wanted| wanted > saved.snapshot) => {}
             }
             let (view, disk) = (self.views.view(), self.link.host.disk().clone());
+            let is_abandoned = self.is_abandoned(&saved, &view);
             let write = move || {
+                if is_abandoned {
+                    super::cuts::forget_all_but(&*disk, &view)?;
+                }
                 let (note, lookups) = (Note::of(&view), [lookups_of(&view)]);
                 if !files::read(&*disk, LOOKUPS).is_ok_and(|saved| saved == lookups) {
                     files::replace(&*disk, LOOKUPS, &lookups)?;
@@ -205,18 +222,19 @@ impl Recovery {
     pub async fn await_note(&self) {
         let view = self.views.view();
         self.note_wanted.send_modify(|wanted| *wanted = view.snapshot().max(*wanted));
-        _ = timeout(WRITE_LIMIT, self.note.subscribe().wait_for(|note| note.snapshot >= view.snapshot()))
-            .await;
+        let is_noted = |note: &Note| note.snapshot >= view.snapshot() && !self.is_abandoned(note, &view);
+        _ = timeout(WRITE_LIMIT, self.note.subscribe().wait_for(is_noted)).await;
     }
 
     /// Fails if the file is another version's, which must not be written over. A file that cannot be read counts as lost.
-    pub async fn check_saved_note(&self) -> std::io::Result<()> {
+    pub async fn load_note(&self) -> std::io::Result<()> {
         let disk = self.link.host.disk().clone();
         let check = move || {
             let bytes = |name| files::read_bytes(&*disk, name).unwrap_or_default();
             files::parse(&bytes(OLD_FILE.name), OLD_FILE).and(files::parse(&bytes(FILE.name), FILE))
         };
-        self.link.host.blocking(check).await.map(drop)
+        self.note.send_replace(self.link.host.blocking(check).await?.records.pop().unwrap_or_default());
+        Ok(())
     }
 
     pub(super) async fn read<T: serde::de::DeserializeOwned + Send + 'static>(
@@ -233,7 +251,8 @@ impl Recovery {
             None => self.read(OLD_FILE).await.and_then(Note::of_old),
             saved => saved,
         };
-        saved.into_iter().chain([Note::of(&self.views.view())])
+        let view = self.views.view();
+        saved.filter(|note| !self.is_abandoned(note, &view)).into_iter().chain([Note::of(&view)])
     }
 
     pub async fn tell_deleted(self: Arc<Self>, _: PeerId, asked: TellDeleted) -> Option<Deleted> {
@@ -263,19 +282,12 @@ impl Recovery {
         peers: impl Iterator<Item = PeerId>,
         request: R,
     ) -> Vec<R::Reply> {
-        self.ask_each(self.and_connected(peers), request).await
+        let replies = self.replies_of(self.and_connected(peers), request).await;
+        replies.into_iter().map(|(_, reply)| reply).collect()
     }
 
     pub(super) fn and_connected(&self, peers: impl Iterator<Item = PeerId>) -> impl Iterator<Item = PeerId> {
         peers.chain(Vec::from_iter(self.link.net.connected().into_iter().map(|(peer, _)| peer)))
-    }
-
-    pub(super) async fn ask_each<R: Request + Clone + Sync>(
-        &self,
-        peers: impl Iterator<Item = PeerId>,
-        request: R,
-    ) -> Vec<R::Reply> {
-        self.replies_of(peers, request).await.into_iter().map(|(_, reply)| reply).collect()
     }
 
     pub(super) async fn replies_of<R: Request + Clone + Sync>(

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
 use consensus::{
-    GAP, Heard, Image, LogId, RETRY, Roster, VOTERS, best, surely_best, without_those_left_behind,
+    GAP, Heard, Image, LogId, Present, RETRY, Roster, VOTERS, best, surely_best, without_those_left_behind,
 };
 use futures::TryFutureExt;
 use layout::log::EntryId;
@@ -63,6 +63,10 @@ pub enum RecoverError {
     #[error("no peer that answers has a copy of the catalog; start more of the voters")]
     NoLog,
     #[error(
+        "under five peers that answer have a copy of the catalog, so after the restore none is known to be from the backup; start more of the voters, on empty directories if their copies are lost"
+    )]
+    TooFewCopies,
+    #[error(
         "{0} has the latest of the catalog, but it could not be copied; run this again, or stop that peer first to give up what only it has"
     )]
     CopyFailed(PeerId),
@@ -109,6 +113,9 @@ impl Recovery {
             .seat
             .survey_members(self.routes.seeds().chain(heard.into_keys()).chain(former).chain(panels.ids()))
             .await;
+        if self.seat.present(heard.clone()).await.awaits_copies {
+            return Err(RecoverError::TooFewCopies);
+        }
         let cuts = self.noted_cuts(heard.keys().copied()).await;
         let (mut source, mut state, mut last_kept) = self.best_state(&heard, &cuts).await?;
         // An earlier recovery may have been lost too, and its roster must not outrank this one. Rounding gives
@@ -128,10 +135,11 @@ impl Recovery {
         let panels = self.claim(claim.clone(), panels, &heard).await?;
         // Until now the old voters could have come back and acknowledged more.
         let mut copies = 1..=MOST_COPIES;
+        let rank = |last: EntryId| (self.link.net.incarnation().has_term(last.leader.term), last.index);
         let later = loop {
             let later = self.survey_after(&claim, &panels, &heard).await;
             match self.best_state(&later, &cuts).await {
-                Ok(newer) if newer.1.snapshot > state.snapshot => {
+                Ok(newer) if rank(newer.2) > rank(last_kept) => {
                     ((source, state, last_kept), heard) = (newer, later.clone());
                 }
                 Err(error) if marks(&later).any(|mark| mark.index > state.snapshot.0) => {
@@ -157,7 +165,8 @@ impl Recovery {
         if kept.0 >= index || self.link.known_roster().await.index != index {
             return Err(RecoverError::Overtaken);
         }
-        let (_, ledger, vote) = best(&heard).ok_or(RecoverError::NoLog)?;
+        let present = self.seat.present(heard).await;
+        let (_, ledger, vote) = best(&present.heard).ok_or(RecoverError::NoLog)?;
         let silent = ledger.silent(&later).into_iter().collect();
         tracing::warn!(%source, %kept, ?silent, "restarting the catalog on the operator's word");
         state.recover(last_kept, index - kept.0);
@@ -245,14 +254,15 @@ impl Recovery {
         heard: &Heard,
         cuts: &Cuts,
     ) -> Result<(PeerId, State, EntryId), RecoverError> {
-        let (mut source, mut image) = self.best_image(heard).await?;
+        let Present { heard, passed_over, .. } = &self.seat.present(heard.clone()).await;
+        let (mut source, mut image) = self.best_image(heard, passed_over).await?;
         // Former voters are heard too, so each of two histories may have five logs. The one with more has worked on.
         let logs = |heard: &Heard| heard.values().flat_map(|it| &it.ledger).count();
         let against =
             heard.values().flat_map(|it| &it.ledger).filter(|it| image.contradicts(it.reached)).count();
         let rest = without_those_left_behind(heard, &image).filter(|rest| against > logs(heard) - logs(rest));
         if let Some(rest) = &rest {
-            (source, image) = self.best_image(rest).await?;
+            (source, image) = self.best_image(rest, passed_over).await?;
         }
         let marks = Vec::from_iter(marks(rest.as_ref().unwrap_or(heard)));
         let has = |cut: &EntryId| {
@@ -269,13 +279,17 @@ impl Recovery {
         Ok((source, state, last))
     }
 
-    async fn best_image(&self, heard: &Heard) -> Result<(PeerId, Image<Replicated>), RecoverError> {
+    async fn best_image(
+        &self,
+        heard: &Heard,
+        passed_over: &BTreeSet<PeerId>,
+    ) -> Result<(PeerId, Image<Replicated>), RecoverError> {
         let (holder, longest, _) = best(heard).ok_or(RecoverError::NoLog)?;
         // Nothing beyond the marks is kept, so any log that reaches them is as good as the longest.
         let needed = marks(heard).fold(longest.committed, LogId::max).min(longest.last);
         let last = |peer: &PeerId| heard[peer].ledger.as_ref().map(|ledger| ledger.last);
-        let mut sources =
-            self.link.by_health(heard.keys().copied().filter(|peer| last(peer) >= Some(needed)));
+        let is_source = |peer: &PeerId| last(peer) >= Some(needed) && !passed_over.contains(peer);
+        let mut sources = self.link.by_health(heard.keys().copied().filter(is_source));
         sources.sort_by_key(|peer| (Reverse(last(peer)), *peer != self.link.me()));
         for source in sources {
             if let Some(image) = self.seat.fetch_any([source], needed).await {

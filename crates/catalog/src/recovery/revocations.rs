@@ -67,7 +67,7 @@ impl Recovery {
         access: &Access,
         peers: impl Iterator<Item = PeerId>,
     ) -> BTreeSet<Author> {
-        let (disk, mut revoked) = (self.link.host.disk().clone(), BTreeSet::new());
+        let (disk, mut revoked) = (self.link.host.disk().clone(), Vec::new());
         let files = self.link.host.blocking(move || disk.list("")).await.unwrap_or_default();
         let asked = TellRevoked { valid_at, tokens: access.authors().collect() };
         for (peer, tokens) in self.replies_of(self.and_connected(peers), asked).await {
@@ -80,10 +80,10 @@ impl Recovery {
                     ?names,
                     "{peer} says that these tokens were revoked; if it is stolen, make a file {file} in this peer's directory"
                 );
-                revoked.extend(tokens);
+                revoked.extend(tokens.into_iter().map(|token| (peer, token)));
             }
         }
-        revoked
+        self.believed(revoked).await
     }
 
     /// The tokens of `state`, or this peer's own if those are later, less all that any of `peers` knows to be revoked.
@@ -94,7 +94,9 @@ impl Recovery {
     ) -> Result<Access, RecoverError> {
         let (mut access, mut valid_at) = (state.common.access.clone(), state.snapshot);
         access.void_invitations();
-        if let Some(own) = self.tokens.for_recovery().filter(|own| own.snapshot > valid_at) {
+        // It may be of the history that a restore has abandoned.
+        let own = self.tokens.for_recovery().filter(|_| !self.link.net.is_being_restored());
+        if let Some(own) = own.filter(|own| own.snapshot > valid_at) {
             access.take_tokens_of(&own.access);
             valid_at = own.snapshot;
         }

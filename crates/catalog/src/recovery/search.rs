@@ -72,7 +72,8 @@ impl Recovery {
             while let Some(reply) = replies.next().await {
                 let Some((peer, standing, panels)) = reply else { continue };
                 peers.extend(standing.ledger.iter().flat_map(|ledger| ledger.voters.iter().flatten()));
-                let newest = panels.filter(|panels| panels.edition > search.edition);
+                let newest = panels
+                    .filter(|panels| self.arbiters.rank(panels.edition) > self.arbiters.rank(search.edition));
                 if let Some(panels) = &newest {
                     search.edition = panels.edition;
                     for arbiter in panels.arbiters() {

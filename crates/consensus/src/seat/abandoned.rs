@@ -97,7 +97,7 @@ impl<S: StateMachine> Seat<S> {
             && known.voters.len() - silent.len() >= quorum(known.voters.len());
         (are_enough && (has_waited || self.voter().is_some_and(|it| it.is_in_touch()))).then_some(())?;
         heard.values_mut().for_each(|it| _ = it.roster.take_if(|it| it.index <= known.index));
-        let best = surely_best(&self.as_copied(heard).await.ok()?.heard).ok()?.1.last;
+        let best = self.present(heard).await.surely_best().ok()?.1.last;
         self.standing().ledger.filter(|own| own.last >= best)?;
         let own = self.own_image().await.ok()?.filter(|own| own.last() >= best)?;
         let living = own.committed_roster();

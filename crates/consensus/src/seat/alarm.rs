@@ -100,13 +100,16 @@ impl<S: StateMachine> Seat<S> {
     /// Asks in the background until a voter can tell.
     pub(super) fn check_commit(self: &Arc<Self>, image: &Image<S>, committed: LogId) {
         let (node, question) = (self.clone(), CheckCommit::of(image, committed));
-        let checking = self.alarm.checks.clone();
+        let (checking, end) = (self.alarm.checks.clone(), image.end());
         let check = async move {
             let _until_it_ends = checking;
             let mut pause = Backoff::up_to(LONGEST_PAUSE);
             loop {
                 match node.ask_if_lost(&question).await {
-                    Some(true) => return node.raise_alarm(committed),
+                    Some(true) => {
+                        node.raise_alarm(committed);
+                        return node.give_up_log_from_before_the_restore(end).await;
+                    }
                     Some(false) => return,
                     None => sleep(pause.next_pause()).await,
                 }

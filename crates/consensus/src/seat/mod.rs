@@ -11,7 +11,7 @@ mod leftovers;
 mod model;
 mod outlived;
 pub(crate) mod rejoin;
-mod restored;
+pub(crate) mod restored;
 mod serve;
 pub(crate) mod survey;
 mod unfinished;
@@ -136,6 +136,7 @@ impl<S: StateMachine> Seat<S> {
         voters: BTreeMap<PeerId, String>,
         state: S,
     ) -> Option<()> {
+        let term = term.max(self.link.net.incarnation().first_term());
         let last = LogId::new(LeaderId { term, node_id: self.link.me().0 }, index);
         self.orders.send(Image::new(None, Checkpoint::first(last, voters, state), Vec::new())).await.ok()
     }
@@ -210,8 +211,9 @@ impl<S: StateMachine> Seat<S> {
     async fn start_voter(&self, owner: Arc<impl Owner<S>>, permit: &Permit<S>) -> io::Result<Arc<Voter<S>>> {
         let mut image = permit.image.clone();
         let promised = self.promised.lock().await;
-        if image.vote.leader_id.term < *promised {
-            image.vote = abstention(*promised, self.link.me());
+        let least = self.link.net.incarnation().first_term().max(*promised);
+        if image.vote.leader_id.term < least {
+            image.vote = abstention(least, self.link.me());
         }
         self.link.save_roster().await?;
         let voter = Voter::start(&self.link, &self.storage, image, permit.barrier.is_some()).await?;

@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::fence::MARGIN;
-use super::restored::Copied;
+use super::restored::Present;
 use super::survey::{Doubt, Heard, holders, surely_best};
 use super::unfinished::Unfinished;
 use super::{Owner, Seat};
@@ -181,8 +181,8 @@ impl<S: StateMachine> Seat<S> {
         heard: Heard,
         waiting: &mut Waiting,
     ) -> Result<Permit<S>, RejoinError> {
-        let copied = self.as_copied(heard.clone()).await?;
-        let (_, ledger, vote) = surely_best(&copied.heard)?;
+        let present = self.present(heard.clone()).await;
+        let (_, ledger, vote) = present.surely_best()?;
         let silent = ledger.silent(&heard);
         // Status needs only a majority. If these are one, and merely cut off, they would never hear of what is committed here.
         let elsewhere = &silent | &self.started_afresh_elsewhere(&heard);
@@ -214,10 +214,10 @@ impl<S: StateMachine> Seat<S> {
     }
 
     async fn copy_best(&self, heard: &Heard, promised: Vote) -> Result<Permit<S>, RejoinError> {
-        let Copied { heard, later } = &self.as_copied(heard.clone()).await?;
-        let (_, ledger, vote) = surely_best(heard)?;
+        let present @ Present { heard, passed_over, .. } = &self.present(heard.clone()).await;
+        let (_, ledger, vote) = present.surely_best()?;
         let vote = if promised > vote { promised } else { vote };
-        let sources = holders(heard, ledger.last).filter(|peer| !later.contains(peer));
+        let sources = holders(heard, ledger.last).filter(|peer| !passed_over.contains(peer));
         let mut image = self.fetch_from(self.link.by_health(sources), ledger.last).await?;
         if let Some(rest) = without_those_left_behind(heard, &image) {
             let last = surely_best(&rest)?.1.last;
@@ -225,7 +225,7 @@ impl<S: StateMachine> Seat<S> {
             image = self.fetch_from(self.link.by_health(holders(&rest, last)), last).await?;
         } else if let Some(own) = self.own_checkpoint_beyond(&image).await?
             && !image.contradicts(own.id())
-            && (!later.contains(&self.link.me()) || image.ids().any(|id| id == own.id()))
+            && (!passed_over.contains(&self.link.me()) || image.ids().any(|id| id == own.id()))
         {
             image = Image::new(Some(image.vote), own, image.entries);
         }

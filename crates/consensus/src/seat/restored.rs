@@ -1,19 +1,27 @@
-//! Which log a declared restore goes on from.
+//! What belongs to the present history after a declared restore. The voters' start and `recover` both go by this.
 //!
-//! Up to four directories may have had the command without a copy, and one that was not emptied is bit for bit a copy from a later
-//! moment. Only the others can tell. What was committed before the backup was on nine voters, so with four copies missing it is in
-//! five logs. What came after the copies is in four at most. So the fifth best log has all of the one, and nothing of the other.
+//! A log shows by its last term whether it was written since the restore ([`Incarnation::has_term`]). Such a log went on from the
+//! copies, so it is never cut, and no earlier one counts beside it.
+//!
+//! Until there is one, the copies must be told from up to four directories that had the command without a copy. One that was not
+//! emptied is bit for bit a copy from a later moment, so only the others can tell. What was committed before the backup was on nine
+//! voters, so with four copies missing it is in five logs. What came after the copies is in four at most. So a peer that has not seen
+//! the restored catalog work is [`believed`] only as far as five say the same, and its log only up to the fifth best.
+//!
+//! Version 4 restored without a leap of the terms. The logs of such a cluster count because their peers have seen it work.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
-use layout::log::LOSSES;
+use layout::log::{EntryId, LOSSES};
 use net::{Incarnation, PeerId, Request, timing};
 use serde::{Deserialize, Serialize};
 
 use super::Seat;
 use super::survey::{Doubt, Heard};
-use crate::{Ledger, StateMachine, quorum};
+use crate::raft::Vote;
+use crate::{FEWEST_VOTERS, Ledger, StateMachine, best, quorum, surely_best};
 
 /// Only restored peers ask, and those all have version 4.
 #[derive(Serialize, Deserialize)]
@@ -24,98 +32,123 @@ impl Request for IsBeingRestored {
     const NAME: &'static str = "catalog.is_being_restored";
 }
 
-/// A survey as the copies alone would have answered it.
-pub(super) struct Copied {
+/// A survey without what may be of an abandoned history.
+pub struct Present {
     pub heard: Heard,
-    /// Their logs go further than `heard` says, and must not be fetched.
-    pub later: BTreeSet<PeerId>,
+    /// Their logs are not as `heard` says, and must not be fetched.
+    pub passed_over: BTreeSet<PeerId>,
+    /// Whether logs were cut that may also be the only copies with a commit.
+    is_cut: bool,
+    /// Whether all the logs may be of an abandoned history, and a silent voter may have a copy.
+    pub awaits_copies: bool,
 }
 
-fn cut_at_the_fifth_best(mut heard: Heard) -> Result<Copied, Doubt> {
-    let mut logs = Vec::from_iter(heard.values().flat_map(|standing| &standing.ledger));
-    logs.sort_by_key(|log| std::cmp::Reverse(log.last));
-    let Some(fifth) = logs.get(LOSSES).filter(|it| it.last < logs[0].last).map(|&it| it.clone()) else {
-        return Ok(Copied { heard, later: BTreeSet::new() });
-    };
-    for voters in &fifth.voters {
-        let answers = Vec::from_iter(voters.iter().filter_map(|voter| heard.get(voter)));
-        let empty = answers.iter().filter(|it| it.ledger.as_ref().is_none_or(|log| log.damaged)).count();
-        let silent = voters.len() - answers.len();
-        if quorum(voters.len()) <= silent + empty + LOSSES {
-            return Err(Doubt::TooManyLost { silent, empty });
+fn logs(heard: &Heard) -> impl Iterator<Item = &Ledger> {
+    heard.values().flat_map(|standing| &standing.ledger)
+}
+
+/// Whether nine of the voters of `best` have sound logs from before the restore, though it has committed since. That takes five old
+/// disks, or a second restore with the same number that left this log out.
+fn is_restored_again(incarnation: Incarnation, best: &Ledger, heard: &Heard) -> bool {
+    let voters = heard.iter().filter(|&(&peer, _)| best.names(peer)).flat_map(|(_, it)| &it.ledger);
+    let copies = voters.filter(|log| !log.damaged && !incarnation.has_term(log.last.leader_id.term));
+    incarnation.has_term(best.committed.leader_id.term) && copies.count() >= FEWEST_VOTERS
+}
+
+/// The fifth best log, or the last if there are fewer.
+fn end_of_the_copies(heard: &Heard) -> Option<Ledger> {
+    let mut logs = Vec::from_iter(logs(heard));
+    logs.sort_by_key(|log| Reverse(log.last));
+    logs.into_iter().take(LOSSES + 1).next_back().cloned()
+}
+
+impl Present {
+    /// `served` are the peers that have seen the restored catalog work. They matter only if no log was written since the restore.
+    fn of(incarnation: Incarnation, mut heard: Heard, served: &BTreeSet<PeerId>) -> Present {
+        let is_restored = |log: &Ledger| incarnation.has_term(log.last.leader_id.term);
+        let restored = best(&heard).map(|(_, log, _)| log.clone()).filter(is_restored);
+        let restored = restored.filter(|best| !is_restored_again(incarnation, best, &heard));
+        let (end, mut passed_over) = (end_of_the_copies(&heard), BTreeSet::new());
+        for (&peer, standing) in &mut heard {
+            let Some(log) = &mut standing.ledger else { continue };
+            *log = match (&restored, &end) {
+                // It shows only that its voter has a disk, and is behind.
+                (Some(best), _) if !is_restored(log) => {
+                    Ledger { reached: best.reached, mark: None, ..log.clone() }
+                }
+                (None, Some(end)) if log.last > end.last && !served.contains(&peer) => {
+                    Ledger { vote: log.vote, damaged: log.damaged, ..end.clone() }
+                }
+                _ => continue,
+            };
+            passed_over.insert(peer);
         }
+        let is_cut = restored.is_none() && !passed_over.is_empty();
+        let is_unproven = restored.is_none() && served.is_empty() && logs(&heard).count() <= LOSSES;
+        let awaits_copies = is_unproven && end.is_some_and(|end| !end.silent(&heard).is_empty());
+        Present { heard, passed_over, is_cut, awaits_copies }
     }
-    let mut later = BTreeSet::new();
-    for (&peer, standing) in &mut heard {
-        if let Some(log) = standing.ledger.as_mut().filter(|log| log.last > fifth.last) {
-            *log = Ledger { vote: log.vote, damaged: log.damaged, ..fifth.clone() };
-            later.insert(peer);
+
+    /// See [`surely_best`].
+    pub(super) fn surely_best(&self) -> Result<(PeerId, &Ledger, Vote), Doubt> {
+        let best = surely_best(&self.heard)?;
+        for voters in best.1.voters.iter().filter(|_| self.is_cut) {
+            let answers = Vec::from_iter(voters.iter().filter_map(|voter| self.heard.get(voter)));
+            let empty = answers.iter().filter(|it| it.ledger.as_ref().is_none_or(|log| log.damaged)).count();
+            let silent = voters.len() - answers.len();
+            if quorum(voters.len()) <= silent + empty + LOSSES {
+                return Err(Doubt::TooManyLost { silent, empty });
+            }
         }
+        Ok(best)
     }
-    Ok(Copied { heard, later })
+}
+
+/// The facts that one of the peers that have `served` has told, or else five peers.
+pub fn believed<T: Ord>(
+    told: impl IntoIterator<Item = (PeerId, T)>,
+    served: &BTreeSet<PeerId>,
+) -> BTreeSet<T> {
+    let mut tellers = BTreeMap::<T, BTreeSet<PeerId>>::new();
+    told.into_iter().for_each(|(peer, fact)| _ = tellers.entry(fact).or_default().insert(peer));
+    tellers.retain(|_, peers| peers.len() > LOSSES || !peers.is_disjoint(served));
+    tellers.into_keys().collect()
 }
 
 impl<S: StateMachine> Seat<S> {
-    /// It changes nothing once the restored catalog has worked.
-    pub(super) async fn as_copied(&self, heard: Heard) -> Result<Copied, Doubt> {
-        if self.link.net.is_being_restored() || self.are_others_being_restored(&heard).await {
-            cut_at_the_fifth_best(heard)
-        } else {
-            Ok(Copied { heard, later: BTreeSet::new() })
-        }
+    /// It changes nothing in a cluster that has never been restored.
+    pub async fn present(&self, heard: Heard) -> Present {
+        let incarnation = self.link.net.incarnation();
+        let has_restored_log = logs(&heard).any(|log| incarnation.has_term(log.last.leader_id.term));
+        let unsure = heard.iter().filter(|(_, it)| !has_restored_log && it.ledger.is_some());
+        let served = self.served(Vec::from_iter(unsure.map(|(&peer, _)| peer))).await;
+        Present::of(incarnation, heard, &served)
     }
 
-    /// So a peer learns that it was left out of a second restore with the number of the first.
-    async fn are_others_being_restored(&self, heard: &Heard) -> bool {
+    /// Those of `peers` that have seen the catalog work since the last restore, which are all if there has been none.
+    pub async fn served(&self, peers: Vec<PeerId>) -> BTreeSet<PeerId> {
+        let net = &self.link.net;
+        if net.incarnation() == Incarnation::FIRST {
+            return peers.into_iter().collect();
+        }
         let ask = |peer| async move {
-            self.link.within(timing::ANSWER, self.link.net.call(peer, IsBeingRestored)).await == Ok(Ok(true))
+            let reply = self.link.within(timing::ANSWER, net.call(peer, IsBeingRestored)).await;
+            (reply == Ok(Ok(false))).then_some(peer)
         };
-        self.link.net.incarnation() != Incarnation::FIRST
-            && join_all(heard.keys().copied().map(ask)).await.into_iter().filter(|&it| it).count() > LOSSES
+        join_all(peers.into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    /// For a log that ended in `end`, and has a commit that the voters lack. It would raise the alarm at each start.
+    pub(super) async fn give_up_log_from_before_the_restore(&self, end: EntryId) {
+        if !self.link.net.incarnation().has_term(end.leader.term)
+            && !self.is_member()
+            && let Ok(Some(own)) = self.own_image().await
+            && own.end() == end
+        {
+            self.give_up_log(&own).await;
+        }
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::raft::LeaderId;
-    use crate::raft::ids::entry_id;
-    use crate::raft::votes::abstention;
-    use crate::seat::survey::Standing;
-    use crate::{LogId, VOTERS, surely_best};
-
-    /// Where the log to go on from ends. A voter with 0 has no log, and the unlisted are silent.
-    fn chosen(ends: &[u64]) -> Result<u64, Doubt> {
-        let standing = |end| {
-            let last = LogId::new(LeaderId { term: 1, node_id: 0 }, end);
-            let ledger = (end > 0).then(|| Ledger {
-                vote: abstention(1, PeerId(0)),
-                last,
-                committed: last,
-                reached: entry_id(last, Default::default()),
-                mark: None,
-                voters: vec![(0..VOTERS as u32).map(PeerId).collect()],
-                damaged: false,
-            });
-            Standing { domain: String::new(), roster: None, ledger, leads: false, alarm: None, moved: vec![] }
-        };
-        let heard = (0..).map(PeerId).zip(ends.iter().copied().map(standing)).collect();
-        Ok(surely_best(&cut_at_the_fifth_best(heard)?.heard)?.1.last.index)
-    }
-
-    #[test]
-    fn it_keeps_what_nine_had_and_nothing_that_only_four_have() {
-        assert_eq!(chosen(&[9, 9, 9, 9, 5, 5, 5, 5, 5, 4, 4, 4, 4]), Ok(5));
-        assert_eq!(chosen(&[0, 0, 0, 0, 6, 5, 5, 5, 5, 4, 4, 4, 4]), Ok(5));
-        assert_eq!(chosen(&[0, 9, 5, 5, 5, 5, 5, 4, 4, 4, 4]), Ok(5));
-    }
-
-    #[test]
-    fn it_waits_if_a_commit_may_be_in_under_five_of_the_logs() {
-        assert_eq!(
-            chosen(&[0, 0, 0, 0, 5, 5, 5, 5, 4, 4, 4, 4]),
-            Err(Doubt::TooManyLost { silent: 1, empty: 4 })
-        );
-        assert_eq!(chosen(&[0, 0, 0, 0, 5, 5, 5, 5, 5, 4, 4, 4]), Ok(5));
-    }
-}
+mod tests;

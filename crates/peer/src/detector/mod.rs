@@ -16,6 +16,8 @@ mod probes;
 pub(crate) mod purge;
 mod stopwatch;
 mod stragglers;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,6 +25,7 @@ use std::time::Duration;
 
 use catalog::{Command, View, seniority};
 use host::vital;
+use layout::Snapshot;
 use net::PeerId;
 use parking_lot::Mutex;
 use store::StoreError;
@@ -230,7 +233,8 @@ impl Peer {
                 commands.extend(tick.map(|tick| Command::Tick(drift.count_in(tick, &reading, now))));
                 commands.extend(reading.sure_time().into_iter().flat_map(|time| expiry::plan(&view, time)));
                 commands.extend(purger.plan(&view, lacks_room));
-                proposing = Some(tokio::spawn(self.clone().carry_out(commands, leaving)));
+                proposing =
+                    Some(tokio::spawn(self.clone().carry_out(view.recovered_at(), commands, leaving)));
             }
             sleep_until(next).await;
         }
@@ -275,17 +279,28 @@ impl Peer {
     }
 
     /// Proposes `commands`, and then what placement makes of the views that follow. Returns whether all were decided.
-    async fn carry_out(self, commands: Vec<Command>, leaving: Vec<PeerId>) -> bool {
+    /// It ends at any `recover` after the one that it was `planned_after`, which may have given up the reasons for `leaving`.
+    async fn carry_out(
+        self,
+        planned_after: Option<Snapshot>,
+        commands: Vec<Command>,
+        leaving: Vec<PeerId>,
+    ) -> bool {
         let (view, settings) = (|| self.0.catalog.view(), &self.0.config.settings.catalog);
-        let mut decided = self.propose_all(commands).await;
+        let propose = async |commands| {
+            view().recovered_at() == planned_after
+                && self.propose_all(commands).await
+                && view().recovered_at() == planned_after
+        };
+        let mut decided = propose(commands).await;
         let leaving = plan::spared(&view(), &leaving);
         // One at a time, since each changes who is the least loaded.
         for _ in 0..MOST_REGROUPINGS {
             let Some(command) = view().regroup(&leaving, settings).filter(|_| decided) else { break };
-            decided = self.propose_all(vec![command]).await;
+            decided = propose(vec![command]).await;
         }
         decided
-            && self.propose_all(view().next_moves(&leaving)).await
-            && self.propose_all(self.vacate_slots(&view(), &leaving).await).await
+            && propose(view().next_moves(&leaving)).await
+            && propose(self.vacate_slots(&view(), &leaving).await).await
     }
 }

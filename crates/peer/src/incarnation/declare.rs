@@ -32,6 +32,10 @@ pub enum RestoreError {
     )]
     TooLow(u64),
     #[error(
+        "--after is too low for this copy's log, which needs at least {0}; give all peers one number above every snapshot that the cluster has given out, also since the backup"
+    )]
+    TooLowForLog(u64),
+    #[error(
         "it has run since a restore with --after {0}; if that is this restore, just start it; for another, put its copy back, and give all peers a number above every snapshot given out since"
     )]
     HasRunSince(u64),
@@ -63,6 +67,8 @@ pub fn declare_restore(
         return Err(RestoreError::HasRunSince(before.0));
     } else if incarnation.0 < copy.last_append {
         return Err(RestoreError::TooLow(copy.last_append));
+    } else if incarnation.has_term(last_term) {
+        return Err(RestoreError::TooLowForLog(Incarnation::after_term(last_term).0));
     }
     // An older program would ignore the restore.
     catalog::demand_version(&disk, format::V4)?;

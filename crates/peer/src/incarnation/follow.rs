@@ -6,7 +6,7 @@
 //! another address, or this peer may be the trial.
 //!
 //! A peer that knows of no cluster has no log to lose, and may know just one living seed, or none. It takes a single word, but only
-//! after its own incarnation has had time to find it.
+//! after its own incarnation has had time to find it, and a caller's only if that has this peer's seeds where this peer has them.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -48,8 +48,8 @@ impl Follower {
         if let Some(&convincing) = later.iter().rfind(|&&it| dialled(it) > PARITY) {
             return Some(convincing);
         }
-        let is_likely =
-            |&it: &Incarnation| is_blank && (dialled(it) > 0 || !of(it).any(|it| it.is_elsewhere));
+        let is_in_place = |later| of(later).any(|it| it.shares_seeds) && !of(later).any(|it| it.is_elsewhere);
+        let is_likely = |&it: &Incarnation| is_blank && (dialled(it) > 0 || is_in_place(it));
         let likely = later.into_iter().filter(is_likely).max_by_key(|&it| dialled(it));
         self.awaited = likely.map(|it| self.awaited.filter(|awaited| awaited.0 == it).unwrap_or((it, now)));
         self.awaited.filter(|&(_, since)| now >= since + PATIENCE).map(|(later, _)| later)
@@ -71,7 +71,13 @@ mod tests {
 
     fn met(count: u32, change: impl Fn(&mut Outsider)) -> Vec<Outsider> {
         let said = Restored { incarnation: LATER, has_served: true, knows_you_elsewhere: false };
-        let dialled = |id| Outsider { peer: PeerId(id), said, was_dialled: true, is_elsewhere: false };
+        let dialled = |id| Outsider {
+            peer: PeerId(id),
+            said,
+            was_dialled: true,
+            is_elsewhere: false,
+            shares_seeds: false,
+        };
         let mut outsiders = Vec::from_iter((0..count).map(dialled));
         outsiders.iter_mut().for_each(change);
         outsiders
@@ -108,8 +114,13 @@ mod tests {
     fn a_blank_peer_takes_one_word_after_a_while_but_not_that_of_a_trial() {
         assert_eq!(follows(BLANK, &met(5, |it| it.said.knows_you_elsewhere = true)), [true; 2]);
         assert_eq!(follows(BLANK, &met(1, |_| ())), [false, true]);
-        assert_eq!(follows(BLANK, &met(1, |it| it.was_dialled = false)), [false, true]);
-        let trial = met(40, |it| (it.was_dialled, it.is_elsewhere) = (false, it.peer.0 < 28));
+        assert_eq!(
+            follows(BLANK, &met(1, |it| (it.was_dialled, it.shares_seeds) = (false, true))),
+            [false, true]
+        );
+        assert_eq!(follows(BLANK, &met(1, |it| it.was_dialled = false)), [false; 2]);
+        let trial =
+            met(40, |it| (it.was_dialled, it.shares_seeds, it.is_elsewhere) = (false, true, it.peer.0 < 28));
         assert_eq!(follows(BLANK, &trial), [false; 2]);
     }
 }

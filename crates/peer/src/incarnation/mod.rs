@@ -5,7 +5,8 @@
 //! - `declare` is the command.
 //! - `follow` decides whether a peer joins a later incarnation by itself.
 //!
-//! The catalog has its snapshots' numbers leap past the incarnation before it serves (`catalog::steward::leap`).
+//! The catalog has its snapshots' numbers leap past the incarnation before it serves (`catalog::steward::leap`). Its terms leap too, and
+//! so tell its entries from all earlier ones (`consensus::seat::restored`).
 //!
 //! Left out: copies that are put back with no command. They look like a blackout, and only `consensus::seat` guards them.
 
@@ -57,10 +58,13 @@ impl Peer {
         while self.0.net.is_being_restored() && self.0.catalog.latest().await.is_err() {
             sleep(PAUSE).await;
         }
+        let serving = Saved::of(incarnation, Stage::Serving);
+        serving.tell(&self.0.net);
+        // The next process is believed on its word alone.
+        self.0.catalog.outlive_abandoned_notes().await;
         loop {
             let mut saved = saved.lock().await;
-            *saved = Saved::of(incarnation, Stage::Serving);
-            saved.tell(&self.0.net);
+            *saved = serving;
             let is_written = saved.write(&self.0.host).await;
             drop(saved);
             sleep(if is_written { MENDING } else { format::files::WRITE_AGAIN }).await;

@@ -181,7 +181,7 @@ impl Peer {
         while let Some((peer, inventory)) = inventories.next().await {
             inventory.flatten().into_iter().for_each(|inventory| abroad.add(peer, inventory));
         }
-        home.spent.append(&mut abroad.spent);
+        home.take_spent_of(&mut abroad);
         let copy = |((stranger, host), load)| {
             timeout(LONGEST_COPY, self.0.net.call(stranger, CopyStrays(host, view.snapshot(), load)))
         };

@@ -41,7 +41,6 @@ pub(crate) use self::doubt::Doubt;
 pub(crate) use self::notes::Definitions;
 use self::receipts::Fates;
 pub(crate) use self::receipts::Notice;
-use self::survey::Survey;
 pub(crate) use self::unsynced::Unsynced;
 use crate::Peer;
 
@@ -170,9 +169,9 @@ impl Peer {
         let reported = view.salvage()?.remainder(view.cell());
         let mut survey = self.survey_disks(&view).await;
         if self.fetch_from_abroad(&view, &mut survey).await {
-            let spent = survey.spent;
+            let mut before = std::mem::take(&mut survey);
             survey = self.survey_disks(&view).await;
-            survey.spent.extend(spent);
+            survey.take_spent_of(&mut before);
         }
         let receipts = self.gather_receipts(&view, &survey).await?;
         let latest = self.fresh_view().await.ok()?;
@@ -182,7 +181,10 @@ impl Peer {
             return None;
         }
         let host = &self.0.host;
-        let judge = move || Survey { fates: Fates::judge(&latest, &survey, receipts), ..survey };
+        let judge = move || {
+            survey.fates = Fates::judge(&latest, &survey, receipts);
+            survey
+        };
         let found = (view.clone(), Arc::new(host.compute(Priority::Background, judge).await));
         let same = found.clone();
         let claims = host.compute(Priority::Background, move || plan::claims(&same.0, &same.1)).await;

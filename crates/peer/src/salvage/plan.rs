@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use catalog::{Find, Finds, Found, Members, Remainder, View, seats};
-use layout::{AppendId, DATA, Digest, Edition, Entry, PARITY, Slot, StripeId, Table, WIDTH};
+use layout::{AppendId, DATA, Digest, Edition, Entry, PARITY, Slot, Snapshot, StripeId, Table, WIDTH};
 use net::PeerId;
 use store::{BatchId, Definition, FoundFragment, FoundPiece};
 
@@ -148,6 +148,15 @@ impl<'a> Plan<'a> {
             self.settle(entry.append, self.batch_of(entry.append));
         }
         survey.fates.listed().for_each(|append| self.settle(append, self.batch_of(append)));
+        let present = survey.present_spent();
+        let widely_listed = present.iter().filter(|_| present.len() < survey.spent.len());
+        let widely_listed =
+            BTreeSet::from_iter(widely_listed.flat_map(|it| &survey.spent[it]).map(|it| it.0.append));
+        // Any other list settles only what its writer disowned, and the remains of pieces that cannot be restored anyway.
+        let is_remnant = |append| {
+            survey.pieces.get(&append).is_some_and(|it| it.1.len() <= PARITY)
+                && !widely_listed.contains(&append)
+        };
         for (name, appends) in &survey.spent {
             let is_listed = |entry: &Entry| !view.has_lost(entry.snapshot) || view.has_salvaged(name.id);
             // A forgotten stripe that no member had sealed yet left no file, so its id is free, or another stripe's.
@@ -156,11 +165,14 @@ impl<'a> Plan<'a> {
                 && view.stripe(name.id).is_none_or(|it| !it.name().is_all_of(name));
             let remembered = view.salvages_after(name.id).or(is_unknown.then_some(0));
             let remembered = remembered.filter(|_| view.phase().seeks_forgotten());
-            appends
-                .iter()
-                .take(remembered.map_or(usize::MAX, |appends| appends as usize))
-                .filter(|it| is_listed(&it.0))
-                .for_each(|&(entry, batch)| self.settle(entry.append, batch));
+            let appends = appends.iter().take(remembered.map_or(usize::MAX, |appends| appends as usize));
+            for &(entry, batch) in appends.filter(|it| is_listed(&it.0)) {
+                if present.contains(name) {
+                    self.settle(entry.append, batch);
+                } else if entry.snapshot == Snapshot(0) || is_remnant(entry.append) {
+                    self.settle(entry.append, None);
+                }
+            }
         }
     }
 

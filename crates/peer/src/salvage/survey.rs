@@ -6,7 +6,7 @@ use std::time::Duration;
 use catalog::{CellId, View};
 use futures::{Stream, StreamExt, stream};
 use layout::{AppendId, Entry, Slot, Snapshot, StripeName, TableId};
-use net::{PeerId, Request};
+use net::{Incarnation, PeerId, Request};
 use serde::{Deserialize, Serialize};
 use store::{BatchId, Definition, FoundFragment, FoundPiece, Inventory};
 use tokio::time::timeout;
@@ -33,6 +33,10 @@ pub(super) struct Survey {
     pub fragments: BTreeMap<StripeName, (FoundFragment, Holders)>,
     /// The appends of the stripes that some member has lately sealed or deleted.
     pub spent: BTreeMap<StripeName, Vec<(Entry, Option<BatchId>)>>,
+    /// Who has each of those lists.
+    listers: BTreeMap<StripeName, BTreeSet<PeerId>>,
+    /// Whether the cluster has ever been restored.
+    is_restored: bool,
     /// Of the tables that the pieces and fragments name. No two are equal.
     pub definitions: Vec<Definition>,
     pub fates: Fates,
@@ -49,7 +53,26 @@ impl Survey {
             self.fragments.entry(name).or_insert((fragment, Holders::new())).1.insert(peer, slot);
         }
         for spent in spent {
-            self.spent.insert(spent.name(), spent.appends);
+            let name = spent.name();
+            self.listers.entry(name).or_default().insert(peer);
+            self.spent.insert(name, spent.appends);
+        }
+    }
+
+    pub fn take_spent_of(&mut self, other: &mut Survey) {
+        self.spent.append(&mut other.spent);
+        for (name, peers) in std::mem::take(&mut other.listers) {
+            self.listers.entry(name).or_default().extend(peers);
+        }
+    }
+
+    /// The lists that are not of a history that a restore has abandoned. A list does not show that, and outlasts the restored
+    /// catalog's start. So no peer's word is enough by itself.
+    pub fn present_spent(&self) -> BTreeSet<StripeName> {
+        let told = self.listers.iter().flat_map(|(&name, peers)| peers.iter().map(move |&peer| (peer, name)));
+        match self.is_restored {
+            true => catalog::believed(told, &BTreeSet::new()),
+            false => self.spent.keys().copied().collect(),
         }
     }
 
@@ -163,7 +186,8 @@ impl Peer {
     }
 
     pub(super) async fn survey_disks(&self, view: &View) -> Survey {
-        let mut survey = Survey::default();
+        let mut survey =
+            Survey { is_restored: self.0.net.incarnation() != Incarnation::FIRST, ..Survey::default() };
         let mut inventories = self.ask_cell(view, TakeInventory(view.cell(), view.snapshot()));
         while let Some((peer, inventory)) = inventories.next().await {
             inventory.flatten().into_iter().for_each(|inventory| survey.add(peer, inventory));

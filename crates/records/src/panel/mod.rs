@@ -170,6 +170,13 @@ pub struct Edition {
     step: u64,
 }
 
+impl Edition {
+    /// After a restore the steps go on from `first_step`. Such editions outrank all others, which may be of the abandoned history.
+    pub fn rank(self, first_step: u64) -> (bool, Edition) {
+        (self.step >= first_step, self)
+    }
+}
+
 /// The panel, and during a change also the one that takes over. A quorum is then one of each.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Panels {
@@ -191,13 +198,19 @@ impl Panels {
         self.then(self.sitting.clone(), Some(next))
     }
 
+    /// See [`Edition::rank`].
+    #[must_use]
+    pub fn at_least_at(self, step: u64) -> Panels {
+        Panels { edition: Edition { step: self.edition.step.max(step), ..self.edition }, ..self }
+    }
+
     /// The end of the change. It may be committed only once a quorum has `self` on disk.
     pub fn changed(&self) -> Option<Panels> {
         Some(self.then(self.next.clone()?, None))
     }
 
     pub fn recovered_at(&self, recovery: u64) -> Panels {
-        Panels { edition: Edition { recovery, step: 0 }, ..self.clone() }
+        Panels { edition: Edition { recovery, ..self.edition }, ..self.clone() }
     }
 
     /// Each once, and with its latest address.

@@ -2,7 +2,7 @@
 //!
 //! After a `recover`, a search takes every loose piece for a given-up append. So before a writer answers with a refusal, or
 //! with the reply to an earlier copy, it has its own attempts listed as spent. One member's list is enough. Without five, the
-//! rows may yet turn up among given-up ones, so the client is not told that they were refused.
+//! rows may yet turn up among given-up ones, so the client is not told that they were refused. Nor is it if the search may have come first.
 
 use std::time::Duration;
 
@@ -27,7 +27,7 @@ struct Disown {
 }
 
 impl Request for Disown {
-    /// Whether it has listed the piece.
+    /// Whether it has listed the piece, and before any search for it.
     type Reply = bool;
     const NAME: &'static str = "peer.disown";
 }
@@ -41,18 +41,26 @@ pub(in crate::append) fn may_list(view: &View, table: TableId, pieces: Pieces, a
     })
 }
 
+/// Whether a member with this view may have shown a piece to the search after a `recover`. One that is no longer loose has no `born`.
+fn may_be_found(view: &View, born: Option<Snapshot>) -> bool {
+    view.phase().follows_recover() && born < view.recovered_at()
+}
+
 impl Peer {
     pub(super) fn serve_disowning(&self) {
         let (store, turn) = (self.0.store.clone(), std::sync::Arc::new(tokio::sync::Mutex::new(())));
+        let catalog = self.0.catalog.clone();
         self.0.net.serve(move |_, Disown { append, is_whole }| {
-            let (store, turn) = (store.clone(), turn.clone());
+            let (store, turn, catalog) = (store.clone(), turn.clone(), catalog.clone());
             async move {
                 // A slow disk must not take a thread for each.
                 let Ok(turn) = tokio::time::timeout(LONGEST_WAIT_IF_WHOLE, turn.lock_owned()).await else {
                     return false;
                 };
+                let born = store.birth_of_loose(append);
                 let note = tokio::spawn(async move { (store.note_disowned(append, is_whole).await, turn) });
                 note.await.is_ok_and(|(is_noted, _)| is_noted)
+                    && !(is_whole && may_be_found(&catalog.view(), born))
             }
         });
     }
