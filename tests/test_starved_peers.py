@@ -8,6 +8,8 @@ import select
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from cluster import PATIENCE, Refused, eventually, refused
 from test_memory import at_once, within_the_limit
 
@@ -54,7 +56,9 @@ def test_large_pieces_from_many_writers_do_not_pile_up_at_a_slow_member(start_cl
     assert peak <= metric("memory_budget_bytes")
 
 
-def test_large_pieces_that_wait_for_slow_disks_are_not_called_too_few_peers(start_cluster):
+# With the slower disks, the time also runs out for pieces whose turn came at once.
+@pytest.mark.parametrize("sync_ms", [2000, 3000])
+def test_large_pieces_that_wait_for_slow_disks_are_not_called_too_few_peers(start_cluster, sync_ms):
     cluster, body = start_cluster(flags=["--drag"]), long_strings(300)
     cluster.ask(f"CREATE TABLE t ({COLUMNS})")
     cluster.await_whole()
@@ -66,7 +70,7 @@ def test_large_pieces_that_wait_for_slow_disks_are_not_called_too_few_peers(star
             return error.code
 
     for member in range(4):
-        cluster.drag(member, sync_ms=2000)
+        cluster.drag(member, sync_ms=sync_ms)
     with ThreadPoolExecutor(52) as pool:
         outcomes = set(pool.map(outcome, range(52)))
     for member in range(4):

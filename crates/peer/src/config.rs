@@ -45,6 +45,10 @@ pub struct Settings {
     pub slow_ms: u64,
     /// For about how long a peer is a voter before another takes its turn, in a cluster of 26 or more. 0 is for ever.
     pub vote_turn_ms: u64,
+    /// For so long an append waits for a member that is silent or slow, unless the catalog lists it as down. Then a stall
+    /// cannot change which stripes the rows make. It is 0 because every such stall would hold up appends: raise it only in
+    /// tests that depend on those stripes. See journal/steady-tests.md.
+    pub append_patience_ms: u64,
     /// A stripe is closed at this age, however small.
     pub stripe_age_ms: u64,
     /// A cell's older sealed stripes are folded, which saves the catalog all but 15 of their 360 bytes each.
@@ -94,6 +98,7 @@ impl Default for Settings {
             zone_grace_ms: 4 * 60 * MINUTE,
             slow_ms: 5 * MINUTE,
             vote_turn_ms: 24 * 60 * MINUTE,
+            append_patience_ms: 0,
             stripe_age_ms: 30 * MINUTE,
             loose_stripes: 256,
             scrub_ms: 24 * 60 * MINUTE,

@@ -238,6 +238,9 @@ pub struct Tuning {
     /// For about how long a peer is a voter before another takes its turn; 0 is for ever [default: 86400]
     #[arg(long, value_name = "SECONDS")]
     vote_turn_seconds: Option<u32>,
+    /// For tests: how long an append waits for a silent or slow member before it goes round [default: 0]
+    #[arg(long, value_name = "SECONDS", hide = true)]
+    append_patience_seconds: Option<u32>,
     /// The age at which a stripe is sealed, however small [default: 1800]
     #[arg(long, value_name = "SECONDS")]
     stripe_seconds: Option<NonZero<u32>>,
@@ -298,6 +301,7 @@ impl Tuning {
             zone_grace_ms,
             slow_ms,
             vote_turn_ms,
+            append_patience_ms,
             stripe_age_ms,
             loose_stripes,
             scrub_ms,
@@ -317,6 +321,7 @@ impl Tuning {
             (zone_grace_ms, self.zone_grace_seconds.or(self.grace_seconds)),
             (slow_ms, self.slow_seconds.map(NonZero::get)),
             (vote_turn_ms, self.vote_turn_seconds),
+            (append_patience_ms, self.append_patience_seconds),
             (stripe_age_ms, self.stripe_seconds.map(NonZero::get)),
             (trash_ms, self.trash_seconds.or(self.expiry_seconds)),
             (expiry_delay_ms, self.expiry_seconds),

@@ -79,8 +79,6 @@ pub(super) struct Attempt {
     route: Route,
     started: Instant,
     synced: SlotSet,
-    /// Their pieces have had to wait for their turns.
-    queued: SlotSet,
     tenth_took: Option<Duration>,
     /// A member failed, or the attempt has been handed out for its commit.
     over: bool,
@@ -190,7 +188,6 @@ impl<'a> Delivery<'a> {
                 };
                 let attempt = &mut self.attempts[attempt];
                 match news {
-                    News::Queued => attempt.queued.insert(slot),
                     News::HeldUp(slots) => {
                         attempt.over = true;
                         self.held_up.extend(slots.iter().map(|slot| attempt.members[usize::from(slot.0)]));
@@ -247,14 +244,12 @@ impl<'a> Delivery<'a> {
         }
     }
 
-    /// Whether the time ran out on an attempt whose members are all there, but were busy with the pieces of others.
+    /// Whether the time ran out on an attempt whose members are all there, and so were only slow.
     fn was_crowded_out(&self) -> bool {
         let view = self.peer.0.catalog.view();
-        // The turns of a disk that hangs never come. In time its peer says that it is failing.
+        // A disk that hangs is not just slow. In time its peer says that it is failing.
         let works = |member| view.peer(member).is_some_and(|peer| peer.condition != Condition::Full);
-        let waited = |attempt: &Attempt| {
-            !attempt.over && !attempt.synced.contains_all(attempt.queued) && attempt.awaited().all(works)
-        };
+        let waited = |attempt: &Attempt| !attempt.over && attempt.awaited().all(works);
         self.started.elapsed() >= LONGEST
             && self.hopeful.elapsed() <= WITHOUT_HOPE
             && self.attempts.iter().any(waited)
@@ -265,6 +260,9 @@ impl<'a> Delivery<'a> {
         let view = self.peer.0.catalog.view();
         let mut overdue = self.peer.0.writer.sender.laggards(&view);
         overdue.extend(&self.held_up);
+        if self.is_patient() {
+            overdue.clear();
+        }
         if self.is_going_well(&overdue) || self.attempts.len() >= MOST_ATTEMPTS {
             return;
         }
@@ -416,7 +414,11 @@ impl<'a> Delivery<'a> {
     }
 
     fn is_silent(&self, peer: PeerId) -> bool {
-        self.peer.0.net.health(peer).is_silent()
+        !self.is_patient() && self.peer.0.net.health(peer).is_silent()
+    }
+
+    fn is_patient(&self) -> bool {
+        self.started.elapsed() < Duration::from_millis(self.peer.0.config.settings.append_patience_ms)
     }
 
     fn out(&self, view: &View) -> Vec<PeerId> {
@@ -472,7 +474,6 @@ impl<'a> Delivery<'a> {
             route,
             started: Instant::now(),
             synced: SlotSet::default(),
-            queued: SlotSet::default(),
             tenth_took: None,
             over: false,
         });

@@ -304,7 +304,7 @@ impl Post {
                     match answers.recv().await.expect("a sender is kept here") {
                         (_, slot, News::Ended(Answer::Synced)) => synced.insert(slot),
                         (_, slot, News::Ended(answer)) => return Carried::Refused(slot, answer),
-                        (_, _, News::Queued | News::HeldUp(_)) => {}
+                        (_, _, News::HeldUp(_)) => {}
                     }
                 }
                 Carried::Synced

@@ -23,13 +23,9 @@ use crate::salvage::Notice;
 /// For one member. Admission keeps them far fewer.
 const MOST_WAITING: usize = 4096;
 const NOTICE_BYTES: usize = 40;
-/// A turn that is free is given sooner.
-const PROMPT_TURN: Duration = Duration::from_secs(1);
 
 /// What a delivery hears of one of its pieces.
 pub(in crate::append) enum News {
-    /// Its turn did not come at once.
-    Queued,
     /// The postman has given up on these members, whom a writer may still reach by itself. With none it has declined the mail.
     HeldUp(SlotSet),
     Ended(Answer),
@@ -44,15 +40,9 @@ pub(in crate::append) struct Reply {
     pub delivery: mpsc::UnboundedSender<(usize, Slot, News)>,
 }
 
-impl Reply {
-    fn tell(&self, news: News) {
-        _ = self.delivery.send((self.attempt, self.slot, news));
-    }
-}
-
 impl Drop for Reply {
     fn drop(&mut self) {
-        self.tell(News::Ended(self.answer));
+        _ = self.delivery.send((self.attempt, self.slot, News::Ended(self.answer)));
     }
 }
 
@@ -98,18 +88,12 @@ impl Cargo for Piece {
         let is_small = all.iter().all(|piece| piece.bytes() < Self::BATCHING.size);
         let credit = is_small.then(|| unasked.try_acquire_many(bytes as u32).ok()).flatten();
         if let (None, Some(first)) = (&credit, all.first()) {
-            let unwanted = || join_all(replies.iter().map(|reply| reply.delivery.closed()));
-            let unwanted = async {
-                if timeout(PROMPT_TURN, unwanted()).await.is_err() {
-                    replies[..all.len()].iter().for_each(|reply| reply.tell(News::Queued));
-                    unwanted().await;
-                }
-            };
+            let unwanted = join_all(replies.iter().map(|reply| reply.delivery.closed()));
             tokio::select! {
                 biased;
                 turn = net.call(member, AwaitTurn { append: first.staged.append, bytes }) => turn?,
                 // They would only keep this peer's memory, and take the turn of pieces that are needed.
-                () = unwanted => return Ok(Vec::new()),
+                _ = unwanted => return Ok(Vec::new()),
             }
         }
         match notices.is_empty() {
