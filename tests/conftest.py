@@ -10,6 +10,8 @@ from cluster import Cluster
 from disks import in_memory, may_mount
 
 failures = []
+# Or every timed wait of a peer under libfaketime ends at once, and the peer spins.
+os.environ["FAKETIME_FORCE_MONOTONIC_FIX"] = "0"
 
 
 def pytest_runtest_logreport(report):

@@ -105,6 +105,7 @@ def is_cached(path):
         return bool(resident.value & 1)
 
 
+@pytest.mark.on_disk
 def test_cold_drops_the_peers_files_from_the_page_cache(loaded):
     # No peer reads this file, so none brings it back.
     witness = loaded.directory / loaded.peers[0]["dir"] / "witness"

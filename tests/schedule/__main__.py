@@ -16,6 +16,7 @@ from .budget import Budget, Need
 LOAD = float(os.environ.get("TEST_LOAD", 0.5))
 LAST_COSTS = jobs.ROOT / "target/costs.tsv"
 LOG_LINES = 300
+MOST_REASONS, REASON_LENGTH = 3, 700
 QUICK = jobs.TESTS / "quick.txt"
 # The quick tier has the binaries of Rust tests that took at most this.
 QUICK_CPU_SECONDS = 15
@@ -53,6 +54,7 @@ def run(suite: str, arguments: list[str]) -> bool:
     record.write(LAST_COSTS, costs)
     for result in failures:
         print(f"FAILED {result.job.name}: its log and files are in {result.directory}")
+        print(*(f"    {reason[:REASON_LENGTH]}" for reason in result.reasons()[:MOST_REASONS]), sep="\n")
     if not failures:
         shutil.rmtree(scratch, ignore_errors=True)
     print(f"tests of open bugs: {outcomes['xfailed']} showed their bug, {outcomes['xpassed']} did not")

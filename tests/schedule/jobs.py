@@ -13,6 +13,8 @@ TESTS = Path(__file__).resolve().parent.parent
 ROOT = TESTS.parent
 TEST_SECONDS = int(os.environ.get("TEST_SECONDS", 900))
 PYTEST = [sys.executable, "-m", "pytest", "-p", "no:cacheprovider", "-p", "schedule.plugin", "-c", str(TESTS / "pytest.ini")]
+# The folder, in a job's directory, that has its clusters and other files.
+FILES = "files"
 CARGO_TEST = ["cargo", "test", "--locked", "--release", "--workspace"]
 
 
@@ -25,6 +27,7 @@ class Job:
     cwd: Path = ROOT
     variables: dict[str, str] = field(default_factory=dict)
     own_cores: int = 0
+    in_memory: bool = False
 
     @property
     def background(self) -> bool:
@@ -41,6 +44,11 @@ class Job:
             outcomes.update(dict(zip(["passed", "failed", "skipped"], map(int, counts))))
         return outcomes
 
+    def reasons(self, directory: Path) -> list[str]:
+        """Where each failed test stopped, and why."""
+        log = (directory / "log").read_text(errors="replace")
+        return [" ".join(panic.split()) for panic in re.findall(r"^thread .* panicked at .*(?:\n(?!note: ).+){1,3}", log, re.MULTILINE)]
+
 
 @dataclass
 class PytestJob(Job):
@@ -51,13 +59,17 @@ class PytestJob(Job):
     def prepare(self, directory: Path) -> list[str]:
         (directory / "tests.json").write_text(json.dumps(self.tests))
         limit = ["-o", f"faulthandler_timeout={TEST_SECONDS}", "-o", "faulthandler_exit_on_timeout=true"]
-        return [*self.argv, "-v", "-rsx", *limit, f"--job={directory}", f"--basetemp={directory / 'tmp'}"]
+        return [*self.argv, "-v", "-rsx", *limit, f"--job={directory}", f"--basetemp={directory / FILES / 'tmp'}"]
 
     def outcomes(self, directory: Path) -> Counter[str]:
         """A test that was listed and has not reported has failed."""
         file = directory / "outcomes.json"
         reported = json.loads(file.read_text()) if file.exists() else {}
         return Counter(reported.get(test, "failed").replace("error", "failed") for test in self.tests)
+
+    def reasons(self, directory: Path) -> list[str]:
+        file = directory / "reasons"
+        return file.read_text().splitlines() if file.exists() else []
 
 
 def rust() -> list[Job]:
@@ -81,7 +93,13 @@ def black_box(arguments: list[str], scratch: Path) -> list[Job]:
     for test in json.loads(listing.read_text()):
         groups[test["id"].split("::")[0] if test["shares"] else shortened(test["id"])].append(test)
     return [
-        PytestJob(name, [*PYTEST, tests[0]["file"]], own_cores=max(test["own_cores"] for test in tests), tests=[test["id"] for test in tests])
+        PytestJob(
+            name,
+            [*PYTEST, tests[0]["file"]],
+            own_cores=max(test["own_cores"] for test in tests),
+            in_memory=not any(test["on_disk"] for test in tests),
+            tests=[test["id"] for test in tests],
+        )
         for name, tests in groups.items()
     ]
 

@@ -6,6 +6,7 @@ import contextlib
 import ctypes
 import os
 import resource
+import shutil
 import signal
 import subprocess
 import time
@@ -14,9 +15,9 @@ from pathlib import Path
 
 import psutil
 
-from namespaces import NETWORK, enter
+from namespaces import MOUNTS, NETWORK, enter, sh
 
-from .jobs import Job
+from .jobs import FILES, Job
 
 PR_SET_PDEATHSIG, PR_SET_CHILD_SUBREAPER = 1, 36
 
@@ -37,6 +38,8 @@ def keep(job: Job, cores: set[int], directory: Path, report: Connection) -> None
     # With a loopback of its own, a job cannot meet another's ports. That takes root.
     with contextlib.suppress(PermissionError):
         enter(NETWORK)
+    # On a disk that all jobs share, one job's writes hold up the others' syncs, and peers then go round members that are well.
+    is_mounted = job.in_memory and mount_memory(directory / FILES)
 
     environment = os.environ | job.variables
     environment.pop("PYTHONPATH", None)  # it would hide the modules of the tools that tests run
@@ -48,7 +51,36 @@ def keep(job: Job, cores: set[int], directory: Path, report: Connection) -> None
     seconds = time.monotonic() - began
     psutil.wait_procs(kill_descendants(), timeout=30)
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    report.send((os.waitstatus_to_exitcode(ended[1]), seconds, usage.ru_utime + usage.ru_stime))
+    code = os.waitstatus_to_exitcode(ended[1])
+    if code and is_mounted:
+        save_to_disk(directory / FILES)
+    report.send((code, seconds, usage.ru_utime + usage.ru_stime))
+
+
+def mount_memory(place: Path) -> bool:
+    """It ends with the keeper. That takes root."""
+    try:
+        enter(MOUNTS)
+    except PermissionError:
+        return False
+    sh("mount", "-t", "tmpfs", "job", place)
+    return True
+
+
+def save_to_disk(place: Path) -> None:
+    """Leaves what was mounted there under the same path, which the job's log names."""
+    copy = place.with_suffix(".copy")
+    subprocess.run(["cp", "--archive", place, copy], check=False)
+    sh("umount", "--lazy", place)
+    copy.replace(place)
+
+
+def bytes_in_memory(keeper: int | None, directory: Path) -> int:
+    place = Path(f"/proc/{keeper}/root{directory / FILES}")
+    try:
+        return shutil.disk_usage(place).used if place.is_mount() else 0
+    except OSError:  # it has just ended
+        return 0
 
 
 def kill_descendants() -> list[psutil.Process]:

@@ -18,7 +18,8 @@ def shares_a_fixture(item: pytest.Function) -> bool:
 def describe(item: pytest.Item) -> dict[str, object]:
     assert isinstance(item, pytest.Function)
     mark = item.get_closest_marker("own_cores")
-    return {"id": item.nodeid, "file": str(item.path), "shares": shares_a_fixture(item), "own_cores": mark.args[0] if mark else 0}
+    needs = {"own_cores": mark.args[0] if mark else 0, "on_disk": item.get_closest_marker("on_disk") is not None}
+    return {"id": item.nodeid, "file": str(item.path), "shares": shares_a_fixture(item)} | needs
 
 
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
@@ -32,8 +33,18 @@ def pytest_collection_finish(session: pytest.Session) -> None:
         session.config.option.list_to.write_text(json.dumps([describe(item) for item in session.items]))
 
 
+def reason(report: pytest.TestReport) -> str:
+    """One line with the test, the last line that it ran in each file, and the error."""
+    trace = getattr(getattr(report.longrepr, "reprtraceback", None), "reprentries", [])
+    places = {Path(place.path).name: place.lineno for entry in trace if (place := getattr(entry, "reprfileloc", None))}
+    error = getattr(getattr(report.longrepr, "reprcrash", None), "message", report.longreprtext)
+    return " ".join([report.nodeid.split("::")[-1][:120], "at", *(f"{file}:{line}" for file, line in places.items()), *error.split()])
+
+
 def pytest_terminal_summary(terminalreporter: pytest.TerminalReporter, config: pytest.Config) -> None:
     if config.option.job:
         kinds = ["passed", "skipped", "xfailed", "xpassed", "failed", "error"]  # of two outcomes of one test, the later here counts
         outcomes = {report.nodeid: kind for kind in kinds for report in terminalreporter.stats.get(kind, [])}
         (config.option.job / "outcomes.json").write_text(json.dumps(outcomes))
+        failed = [report for kind in ("failed", "error") for report in terminalreporter.stats.get(kind, [])]
+        (config.option.job / "reasons").write_text("".join(f"{reason(report)}\n" for report in failed))

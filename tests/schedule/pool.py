@@ -10,8 +10,8 @@ from pathlib import Path
 import psutil
 
 from .budget import Budget
-from .jobs import TEST_SECONDS, Job
-from .keeper import keep
+from .jobs import FILES, TEST_SECONDS, Job
+from .keeper import bytes_in_memory, keep
 from .record import Cost
 
 # pytest ends a test that hangs by itself, and shows its stacks. This is for Rust tests, and for a pytest that cannot exit.
@@ -29,11 +29,15 @@ class Result:
     cost: Cost
     outcomes: Counter[str]
 
+    def reasons(self) -> list[str]:
+        """A job that crashed or hung has told none, and then its last words must do."""
+        return self.job.reasons(self.directory) or [" ".join((self.directory / "log").read_text(errors="replace")[-400:].split())]
+
 
 class Running:
     def __init__(self, job: Job, cores: set[int], directory: Path) -> None:
         self.job, self.directory, self.log, self.mib = job, directory, directory / "log", 0
-        directory.mkdir()
+        (directory / FILES).mkdir(parents=True)
         self.log.touch()
         self.report, sender = multiprocessing.Pipe(duplex=False)
         self.keeper = multiprocessing.get_context("fork").Process(target=keep, args=(job, cores, directory, sender), daemon=True)
@@ -76,7 +80,7 @@ def run(jobs: list[Job], budget: Budget, scratch: Path) -> Iterator[Result]:
 
 
 def look_at(running: list[Running]) -> None:
-    """Notes each job's peak of private memory, and ends the jobs that hang."""
+    """Notes each job's peak of private memory and files in memory, and ends the jobs that hang."""
     processes = {process.pid: process.info for process in psutil.process_iter(["ppid", "memory_info"])}
     private: Counter[int | None] = Counter()
     for pid, process in processes.items():
@@ -84,5 +88,5 @@ def look_at(running: list[Running]) -> None:
             private[pid] += memory.rss - memory.shared
             pid = processes[pid]["ppid"]
     for it in running:
-        it.mib = max(it.mib, private[it.keeper.pid] >> 20)
+        it.mib = max(it.mib, (private[it.keeper.pid] + bytes_in_memory(it.keeper.pid, it.directory)) >> 20)
         it.end_if_silent()

@@ -19,7 +19,7 @@ def broken(): yield; raise OSError
 
 def test_first(shared): shared.append(1)
 def test_second(shared): assert shared == [1]
-def test_fails(): assert False
+def test_fails(tmp_path): (tmp_path / "clue").write_text("kept"); assert 6 * 7 == 41, "the sum is off"
 def test_teardown(broken): pass
 def test_vanishes(): os._exit(0)
 def test_hangs(): threading.Event().wait()
@@ -39,6 +39,10 @@ def test_each_way_to_fail_counts(tmp_path, monkeypatch):
     failures = dict.fromkeys(["test_fails", "test_teardown", "test_vanishes", "test_hangs"], {"failed": 1})
     assert {name: dict(result.outcomes) for name, result in results.items()} == {"": {"passed": 2}, "test_leaves_a_process": {"passed": 1}} | failures
     assert "in test_hangs" in (results["test_hangs"].directory / "log").read_text()
+    [reason] = results["test_fails"].reasons()
+    assert reason.startswith("test_fails at test_sample.py:11 AssertionError: the sum is off")
+    assert all(results[name].reasons()[0] for name in failures)
+    assert {clue.read_text() for clue in results["test_fails"].directory.rglob("clue")} == {"kept"}
     assert not psutil.pid_exists(int((tmp_path / "test_sample.py.pid").read_text()))
 
 
@@ -47,6 +51,12 @@ def test_a_binary_fails_if_it_crashes_or_hangs_after_its_tests_have_passed(tmp_p
     monkeypatch.setattr(pool, "LONGEST_SILENCE", 2)
     program = f"import os, time; print('test result: ok. 3 passed; 0 failed; 0 ignored', flush=True); {end}"
     assert run([jobs.Job("binary", [sys.executable, "-c", program])], tmp_path)[""].outcomes["failed"] == 1
+
+
+def test_the_reason_of_a_rust_test_is_its_panic(tmp_path):
+    panic = "thread 'sums' (7) panicked at src/lib.rs:3:5:\nassertion `left == right` failed\n  left: 1\n right: 2\nnote: run with a backtrace"
+    result = run([jobs.Job("binary", [sys.executable, "-c", f"print({panic!r}); exit(101)"])], tmp_path)[""]
+    assert result.reasons() == ["thread 'sums' (7) panicked at src/lib.rs:3:5: assertion `left == right` failed left: 1 right: 2"]
 
 
 @pytest.mark.parametrize("cores", [1, 2, 5, 32])
