@@ -118,3 +118,29 @@ The nearest of the others, in one run each on two to four cores:
 | `test_peer_short_of_cpu.py`, 11 runs | 1.2 to 1.7 times as long | 2 |
 | stand-ins for long strings | 199 MiB | 256 |
 | `test_long_query.py` | each row scanned 2.21 times | 3 |
+
+## Set-ups that a detour spoils
+
+Three runs of CI in a row each failed one or two other tests. The last, in `test_lost_log.py`, assumed that none of its appends would go round a stalled member. Repeating had not found it: it failed 0 of 134 times on crowded cores.
+So we force the trigger. `tests/triggers.py` freezes one member for 1.5 s at each cluster's second append. SWEEP
+
+| option | why not, or why |
+| --- | --- |
+| Drain the spare peers while the rows go in | It moves votes and homes, on which most of these tests also depend, and a cell of two homes has no spares to drain. Only the test in `test_lost_log.py` does this, since it needs to know its spare |
+| Freeze the spare peers | They are marked down, and may be voters |
+| Look for a detour afterwards, and begin again | That is a retry |
+| Make every cluster of the tests patient | Every fault test would then try another path than users get |
+| **`append_patience_ms`, for the clusters that need it** | An append waits so long for a member that is silent or slow. One that is dead, failing or listed as down is passed by at once, as before. `NO_DETOURS` sets it to 10 s, and no assertion, workload or limit changed |
+
+## Clusters in memory
+
+All jobs shared one disk. While one starved job wrote, a sync took 98 ms on the whole machine, where it usually takes 0.8. A member that is 100 ms behind its fellows is passed by, so other tests' writes caused detours.
+The scheduler now mounts a file system in memory for each job, and copies it to the disk if the job fails. A killed process loses nothing from the page cache either, so kills mean what they meant. The tests of lost power and failing disks have ext4 on loop devices, as before.
+What is lost is that a kill seldom falls within a sync. The simulation and `crates/store/tests/faults` cover that.
+
+## Two tests that measured the machine
+
+Both are replaced by versions from an independent review, with the same limits.
+
+- `test_hops_in_a_row.py` in two cells left 60 ms for all the work of ten messages. It failed 3 of 9 times beside busy loops. A hop is now 150 ms, and the fewest hops are counted just after a commit.
+- The search of lost slices counted work that is rightly done twice when a member is 20 ms late. Its links are now slow while it counts, so peers wait for each other.

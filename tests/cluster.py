@@ -17,6 +17,8 @@ CSV, NDJSON = "text/csv", "application/x-ndjson"
 ARROW, PARQUET = "application/vnd.apache.arrow.stream", "application/vnd.apache.parquet"
 PATIENCE = 90  # seconds for anything that must happen in the end; no test measures speed
 TRANSIENT = {"overloaded", "no_quorum", "timeout", "too_few_peers"}
+# Flags for a cluster of over 14 peers whose test depends on which stripes its rows make, or on who holds them.
+NO_DETOURS = ["--append-patience-seconds", 10]
 # By docs/http.md, only the first kind must name a snapshot, and only the second may be taken for late, below version 4.
 FINAL = r"(?is)\b(PURGE|RESUME\s+EXPIRY|SET\s*\(\s*retention)\b"
 UNDOES = r"(?is)\b(DROP\s+(TABLE|VIEW)|OR\s+REPLACE\s+VIEW|SET\s*\(\s*retention)\b(?!.*\bAS\s+OF\b)"
@@ -146,6 +148,12 @@ class Cluster:
         file = Path(self.peers[peer]["drag"])
         file.with_suffix(".draft").write_text(json.dumps(slowness))
         file.with_suffix(".draft").replace(file)
+
+    def make_timers_late(self, ms):
+        """A peer judges how crowded its core is by how late its timers are. This slows no work."""
+        for thread in (thread for peer in self.peers for thread in Path(f"/proc/{peer['pid']}/task").iterdir()):
+            with contextlib.suppress(ProcessLookupError, FileNotFoundError):
+                Path(f"/proc/{thread.name}/timerslack_ns").write_text(str(ms * 10**6))
 
     def kill(self, *peers):
         for peer in peers:

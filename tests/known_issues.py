@@ -1,5 +1,6 @@
 """Marks the tests of bugs that are still open. Each has a line in the README's known issues and a file in journal/bugs."""
 import contextlib
+import os
 from collections.abc import Iterator
 
 import pytest
@@ -12,12 +13,12 @@ class BugShown(AssertionError):
 
 
 @contextlib.contextmanager
-def shows_the_bug(refusal: str | None = None) -> Iterator[None]:
-    """Where a test with `raises=BugShown` is expected to fail: by a refusal with this code, or else by an assertion."""
+def shows_the_bug(*refusals: str) -> Iterator[None]:
+    """Where a test with `raises=BugShown` is expected to fail: by a refusal with one of these codes, or else by an assertion."""
     try:
         yield
-    except (Refused if refusal else AssertionError) as error:
-        if refusal and error.code != refusal:
+    except (Refused if refusals else AssertionError) as error:
+        if refusals and error.code not in refusals:
             raise
         raise BugShown(error) from error
 
@@ -28,3 +29,6 @@ def open_bug(number, every_time=True, raises=(AssertionError, Refused)):
     So does any error other than `raises`, since it shows a broken test and not the bug. With `BugShown`, so does a failure of the set-up.
     """
     return pytest.mark.xfail(reason=f"bug {number}", strict=every_time, raises=raises)
+
+
+fills_the_machine = pytest.mark.skipif(not os.environ.get("HEAVY_TESTS"), reason="its bug takes many cores for minutes; set HEAVY_TESTS=1")

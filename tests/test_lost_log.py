@@ -8,7 +8,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cluster import TRANSIENT, Refused, eventually, refused
+from cluster import NO_DETOURS, TRANSIENT, Refused, eventually, refused
 
 ROWS = 40
 CENSUS = "SELECT batch, count(*), min(tag), max(tag) FROM t WHERE n >= 0 GROUP BY batch"
@@ -156,39 +156,57 @@ def test_stripes_that_were_sealed_and_moved_in_the_lost_end_come_back_and_can_be
 
 def erasures(cluster):
     """How often a peer has been told to erase a slot, as the last resort of repair does before it gives another."""
-    metrics = "".join(cluster.request("/metrics", peer=peer) for peer in cluster.healthy())
+    metrics = eventually(lambda: "".join(cluster.request("/metrics", peer=peer) for peer in cluster.healthy()), "every peer's metrics")
     return sum(map(int, re.findall(r'calls_total\{request="erase former slots"\} (\d+)', metrics)))
 
 
+def heartbeats(cluster, peers):
+    metrics = "".join(cluster.request("/metrics", peer=peer) for peer in peers)
+    return sum(map(int, re.findall(r'calls_total\{request="peer.heartbeat"\} (\d+)', metrics)))
+
+
 def test_a_peer_that_took_a_slot_in_the_lost_end_gets_no_other_but_as_a_last_resort(start_cluster):
-    cluster = start_cluster(peers=15, flags=["--stripe-rows", 5 * ROWS])
+    cluster = start_cluster(peers=15, flags=["--stripe-rows", 5 * ROWS, "--grace-seconds", 3600])
     ledger, voters = Ledger(cluster), voters_of(cluster)
+    spare, first, second = cluster.most_dispensable(3)
+    assert not {spare, first} & set(voters)
+    order = lambda action, peer: eventually(lambda: cluster.request(f"/v1/peers/p{peer}/{action}", ""), "an order")
+    folder = lambda peer: Path(cluster.peers[peer]["dir"], "fragments")
+    held_by = lambda peer: {file.name: file.read_bytes() for file in folder(peer).glob("[0-9]*") if file.name in stripes}
+
+    # A detour would give the spare peer a slot by right.
+    eventually(lambda: not any(order("drain", spare).values()), "a cell of just 14")
     ledger.fill(40)
-    files = lambda: {file for peer in cluster.peers for file in Path(peer["dir"]).glob("fragments/[0-9]*")}
-    stripe = eventually(files, "a sealed stripe").pop().name
-    holders = lambda: [peer for peer in range(15) if Path(cluster.peers[peer]["dir"], "fragments", stripe).exists()]
-    eventually(lambda: len(holders()) == 14, "all its members to seal it")
-    first, second = cluster.most_dispensable(2, holders())
-    assert first not in voters
-    [spare] = set(range(15)) - set(holders())
+    eventually(lambda: not cluster.status()["stripes"]["unsealed"], "all members to seal all stripes")
+    order("undrain", spare)
+    stripes = {file.name for file in folder(first).glob("[0-9]*")}
+    assert stripes and not held_by(spare)
     old_logs = copy_logs(cluster, voters[:4])
 
-    before = {file.name for file in files()}
-    drain = lambda peer: cluster.request(f"/v1/peers/p{peer}/drain", "")["stripes"]
-    eventually(lambda: drain(first) == 0, "a drained peer")
-    at_spare = lambda: {file.name: file.read_bytes() for file in Path(cluster.peers[spare]["dir"]).glob("fragments/[0-9]*") if file.name in before}
-    taken = at_spare()
-    go_back_to(cluster, voters, old_logs)
+    eventually(lambda: order("drain", first)["stripes"] == 0, "a drained peer")
+    taken = held_by(spare)
+    assert taken.keys() == stripes
+    # The spare peer is to learn of its slots from its disk.
+    cluster.kill(*range(15))
+    wipe_catalogs(cluster, voters[4:])
+    for file, content in old_logs.items():
+        file.write_bytes(content)
+    cluster.restart(*set(range(15)) - {spare}, wait=False)
+    recover(cluster, voters)
+    # The failure detector orders the erasures, and its calls to itself are not counted. So another must have that duty first.
+    eventually(lambda: heartbeats(cluster, cluster.healthy()), "a failure detector")
+    cluster.restart(spare)
+    cluster.await_whole()
 
     assert not erasures(cluster)
-    eventually(lambda: drain(second) == 0, "the second drain")
+    eventually(lambda: order("drain", second)["stripes"] == 0, "the second drain")
     assert erasures(cluster), "the only spare peer has had another slot"
-    assert taken and not set(taken.values()) & set(at_spare().values())
-    assert all(Path(cluster.peers[first]["dir"], "fragments", name).exists() for name in taken)
+    assert held_by(spare).keys() == stripes and not set(taken.values()) & set(held_by(spare).values())
+    assert held_by(first).keys() == stripes
 
 
 def test_nor_does_one_whose_fragment_had_moved_on_again(start_cluster):
-    cluster = start_cluster(peers=16, flags=["--stripe-rows", 5 * ROWS])
+    cluster = start_cluster(peers=16, flags=["--stripe-rows", 5 * ROWS, *NO_DETOURS])
     ledger, voters = Ledger(cluster), voters_of(cluster)
     passing, spare, first, second = cluster.most_dispensable(4)
     restart_without_linger(cluster, [passing])

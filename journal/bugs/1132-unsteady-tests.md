@@ -13,6 +13,7 @@
   Pausing the test's process for 250 ms at a time during the set-up showed that in 3 of 6 runs. The placement was the same in all of 38 runs, and is not the cause. The test now counts 20 queries that the root did relay.
 - `test_paged_queries_at_once.py` met [bug 1620](1620-too-large-beside-other-queries.md).
 - `test_a_large_table_of_names_is_sent_once_too` once had no cheap query among six. Under load, 7 of 324 repeated queries sent part of the table again, and none of 324 without hedges. So it now asks without them, against the same bound.
+- Set-ups assumed that no append takes a detour, all jobs shared one disk, and two tests measured the machine. [steady-tests.md](../steady-tests.md#set-ups-that-a-detour-spoils) has those.
 - Three more were faults of the system: bugs [1609](1609-refused-before-its-detour.md), 1610 and 1620.
 
 **What is left.** A few tests fail now and then on a crowded machine. **Meanwhile.** None.

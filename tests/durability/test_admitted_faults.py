@@ -13,7 +13,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import CSV, PATIENCE, Refused, eventually
+from cluster import CSV, NO_DETOURS, PATIENCE, Refused, eventually
 from installation import Installation
 from recovery.lost_end import PATIENT, LostEnd, ask, await_sealed, await_search, cells_now, files, given_up, status  # noqa: E402
 
@@ -60,7 +60,7 @@ def test_a_given_up_append_of_a_forgotten_producer_comes_back(start_cluster):
 
 @pytest.mark.parametrize("purges", [False, True], ids=["control", "purged"])
 def test_purging_a_table_spares_given_up_rows_that_are_not_found_yet(start_cluster, purges):
-    cluster = start_cluster(peers=24, flags=["--stripe-rows", 3 * ROWS, *PATIENT])
+    cluster = start_cluster(peers=24, flags=["--stripe-rows", 3 * ROWS, *PATIENT, *NO_DETOURS])
     create(cluster)
     cluster.deliver("t", body(0))
     end = LostEnd(cluster)

@@ -1,6 +1,8 @@
 """Promise 23: a query does not wait for a member that answers its relay's pings, and can reach nobody else."""
 import time
 
+import pytest
+
 from core_tools import cut, restart_all_apart
 from installation import own_network  # noqa: F401
 
@@ -12,13 +14,15 @@ ANSWERS = {
 }
 
 
-def test_queries_go_round_four_of_them(own_network, start_cluster):
+@pytest.mark.parametrize("late_ms", [0, 50], ids=["calm", "crowded"])
+def test_queries_go_round_four_of_them(own_network, start_cluster, late_ms):
     cluster = start_cluster(flags=["--grace-seconds", 3600])
     restart_all_apart(cluster)
     cluster.ask("CREATE TABLE t (a INT, b INT, c INT, d INT)")
     body = "a,b,c,d\n" + "".join(f"{a},{b},{c},{d}\n" for a, b, c, d in ROWS)
     for _ in range(APPENDS):
         cluster.deliver("t", body)
+    cluster.make_timers_late(late_ms)
     root, waits = int(cluster.status()["catalog"]["leader"][1:]), []
     others = [peer for peer in range(14) if peer != root]
     for turn, (query, answer) in enumerate([*ANSWERS.items()] * 2):

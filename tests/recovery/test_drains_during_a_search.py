@@ -4,6 +4,7 @@ import time
 
 import pytest
 
+from cluster import NO_DETOURS
 from installation import within
 from recovery.lost_end import PATIENT, LostEnd, ask, await_sealed, await_search, files, given_up, status
 
@@ -17,7 +18,7 @@ SHAPES = {"pieces": (1, 9), "own_stripe": (0, 2), "sealed_tail": (1, 3)}
 @pytest.mark.parametrize("shape", SHAPES)
 def test_a_drain_spares_given_up_rows_that_are_not_found_yet(start_cluster, shape, drains):
     kept, appends = SHAPES[shape]
-    cluster = start_cluster(peers=28, flags=["--stripe-rows", appends * ROWS, *PATIENT])
+    cluster = start_cluster(peers=28, flags=["--stripe-rows", appends * ROWS, *PATIENT, *NO_DETOURS])
     ask(cluster, "CREATE TABLE IF NOT EXISTS t (ts TIMESTAMP, batch INT, n BIGINT)")
     for _ in range(kept):
         cluster.deliver("t", body(0))

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 from lost_end import PATIENT, LostEnd, ask, await_sealed, await_search, by_every_route, cells_now, files, given_up, status
 
-from cluster import TRANSIENT, Refused, eventually, refused
+from cluster import NO_DETOURS, TRANSIENT, Refused, eventually, refused
 
 # An append of this size waits for its labels, so its strings are stored as numbers. Three fill a stripe.
 ROWS = 1000
@@ -124,7 +124,7 @@ def test_a_restored_table_takes_rollups_and_appends(start_cluster):
 
 
 def test_rows_on_peers_that_were_off_join_the_trash_when_those_start(start_cluster):
-    cluster = start_cluster(peers=24, flags=FLAGS)
+    cluster = start_cluster(peers=24, flags=[*FLAGS, *NO_DETOURS])
     create(cluster, "t")
     end = LostEnd(cluster)
     send(cluster, "t", 0, 1, 2, 3)
@@ -329,7 +329,7 @@ def test_it_comes_back_once_if_the_first_cell_finds_its_copy_just_after_the_seco
 
 
 def test_a_retry_that_is_found_before_the_stripe_of_its_first_attempt_comes_back_once(start_cluster):
-    cluster = start_cluster(peers=28, flags=FLAGS)
+    cluster = start_cluster(peers=28, flags=[*FLAGS, *NO_DETOURS])
     create(cluster, "t")
     end = LostEnd(cluster)
     append = lambda batch: eventually(lambda: cluster.append("t", body(batch), producer="switch", sequence=batch, peer=end.voters[0]), "a reply")

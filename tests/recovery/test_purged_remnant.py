@@ -3,7 +3,7 @@ import subprocess
 
 import pytest
 
-from cluster import eventually
+from cluster import NO_DETOURS, eventually
 from installation import within
 from recovery import test_what_recover_leaves as leaves
 from recovery.lost_end import LostEnd, ask, await_sealed, await_search, files, status, voters_now
@@ -27,7 +27,7 @@ def finish(cluster, gone):
 
 @pytest.mark.parametrize("batches", [3, 1], ids=["control_sealed", "open"])
 def test_dead_peers_can_be_removed_once_the_lost_table_is_purged(start_cluster, batches):
-    cluster = start_cluster(peers=22, flags=["--stripe-rows", 3000])
+    cluster = start_cluster(peers=22, flags=["--stripe-rows", 3000, *NO_DETOURS])
     leaves.create(cluster)
     leaves.send(cluster, *range(batches))
     await_sealed(cluster, but=batches % 3)
@@ -43,7 +43,7 @@ def test_dead_peers_can_be_removed_once_the_lost_table_is_purged(start_cluster, 
 
 @pytest.mark.parametrize("purged", [False, True], ids=["control", "purged"])
 def test_a_table_purged_in_the_lost_end_leaves_nothing_unreadable_beside_one_dead_peer(start_cluster, purged):
-    cluster = start_cluster(peers=18, flags=["--stripe-rows", 3000])
+    cluster = start_cluster(peers=18, flags=["--stripe-rows", 3000, *NO_DETOURS])
     leaves.create(cluster)
     leaves.send(cluster, 0)
     end = LostEnd(cluster)
@@ -59,7 +59,7 @@ def test_a_table_purged_in_the_lost_end_leaves_nothing_unreadable_beside_one_dea
 
 
 def test_so_can_those_that_had_given_up_rows_of_it(start_cluster):
-    cluster = start_cluster(peers=24, flags=["--stripe-rows", 3000])
+    cluster = start_cluster(peers=24, flags=["--stripe-rows", 3000, *NO_DETOURS])
     leaves.create(cluster)
     leaves.send(cluster, 0)
     end = LostEnd(cluster)

@@ -3,7 +3,7 @@ import datetime
 
 import pytest
 
-from cluster import eventually
+from cluster import NO_DETOURS, eventually
 from installation import within
 from operator_tools import PATIENT, LostEnd, outcome, run, status
 from recovery.lost_end import files
@@ -42,7 +42,7 @@ def test_the_rows_that_are_left_can_be_counted(start_cluster, dropped):
 
 @pytest.mark.parametrize("is_gone", [pytest.param(True, id="a-peer-is-gone"), pytest.param(False, id="control")])
 def test_no_stripe_stays_unreadable(start_cluster, is_gone):
-    cluster = start_cluster(peers=20, flags=["--stripe-rows", 20])
+    cluster = start_cluster(peers=20, flags=["--stripe-rows", 20, *NO_DETOURS])
     run(cluster, "CREATE TABLE flows (ts TIMESTAMP, n BIGINT)")
     cluster.deliver("flows", rows(100))
     end = LostEnd(cluster)

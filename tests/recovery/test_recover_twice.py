@@ -2,13 +2,13 @@
 import pytest
 from lost_end import PATIENT, LostEnd, ask, await_sealed, await_search, by_every_route, files, given_up, recover_without_logs, voters_now
 
-from cluster import eventually
+from cluster import NO_DETOURS, eventually
 from recovery.lost_end import put_log_back, start_without_its_log
 
 
 @pytest.mark.parametrize("purged", [False, True], ids=["in_the_trash", "purged"])
 def test_it_keeps_what_the_first_kept(start_cluster, tmp_path, purged):
-    cluster = start_cluster(peers=22, flags=["--stripe-rows", 10, *PATIENT])
+    cluster = start_cluster(peers=22, flags=["--stripe-rows", 10, *PATIENT, *NO_DETOURS])
     append = lambda value, rows: eventually(lambda: cluster.append("t", "a,b,c\n" + f"{value},1,1\n" * rows, producer="p", sequence=value), "a reply")
     census = lambda table: by_every_route(cluster, f"SELECT a, count(*) FROM {table} GROUP BY 1 ORDER BY 1")
     ask(cluster, "CREATE TABLE IF NOT EXISTS t (a INT, b INT, c INT)")

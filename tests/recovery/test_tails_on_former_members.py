@@ -3,7 +3,7 @@ import shutil
 import time
 from pathlib import Path
 
-from cluster import eventually
+from cluster import NO_DETOURS, eventually
 from recovery.lost_end import PATIENT, LostEnd, ask, await_search, by_every_route, files, given_up
 from test_lost_log import restart_without_linger
 
@@ -15,7 +15,7 @@ def send(cluster, batch):
 
 
 def start_with_a_kept_append(start_cluster, flags):
-    cluster = start_cluster(peers=20, flags=["--stripe-rows", 2 * ROWS, *flags])
+    cluster = start_cluster(peers=20, flags=["--stripe-rows", 2 * ROWS, *NO_DETOURS, *flags])
     restart_without_linger(cluster, cluster.healthy())
     ask(cluster, "CREATE TABLE IF NOT EXISTS t (batch INT, n BIGINT)")
     send(cluster, 0)

@@ -2,6 +2,7 @@
 
 import json
 import random
+from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime, timedelta
 
 import duckdb
@@ -19,7 +20,7 @@ LAYOUT = "FAMILY (ts, drops), FAMILY (switch, subscriber, bytes), FAMILY (addres
 @pytest.fixture
 def logs(start_cluster):
     """A cluster and DuckDB with the same rows. Each append has two hours, and one row in a hundred is up to a day late."""
-    cluster, plain = start_cluster(flags=["--grace-seconds", 3600, "--stripe-rows", 2 * ROWS]), duckdb.connect()
+    cluster, plain = start_cluster(flags=["--grace-seconds", 3600, "--stripe-rows", 2 * ROWS, "--drag"]), duckdb.connect()
     cluster.ask(f"CREATE TABLE t ({COLUMNS}, {LAYOUT})")
     plain.sql(f"""CREATE TABLE t AS SELECT
         TIMESTAMP '{START}' + to_milliseconds(n * 72 - if(hash(n) % 100 = 0, (hash(n, 1) % 86400000)::BIGINT, 0)) AS ts,
@@ -59,16 +60,28 @@ def test_the_ends_of_a_window_are_exact_and_leave_few_rows_to_the_holders(logs):
                 checked_stats(logs, f"SELECT drops, sum(bytes) {window} AND switch < 40 GROUP BY 1 ORDER BY 1")
 
 
-# A member that answers late is passed by, which moves more bytes.
+def make_patient(cluster):
+    """A member that is 20 ms late is passed by, which moves more bytes. Over slow links peers wait three round trips for each other.
+    They go by the pings of the last four seconds, and a relay pings all members."""
+    for peer in range(14):
+        cluster.drag(peer, round_trip_ms=200)
+    with ThreadPoolExecutor(14) as pool:
+        list(pool.map(lambda peer: cluster.ask_with({"sql": "SELECT max(drops) FROM t", "hedges": False}, peer=peer), range(14)))
+
+
 @pytest.mark.own_cores(4)
 def test_a_search_of_lost_slices_is_exact_and_moves_few_bytes(logs):
     cluster, plain = logs
     subscriber, address = plain.sql("SELECT subscriber, address FROM t WHERE address LIKE '10.%' LIMIT 1").fetchall()[0]
     narrow = [f"subscriber = {subscriber}", f"address = '{address}'", "subscriber = 5"]
+    make_patient(cluster)
     for test in narrow:
-        stats = checked_stats(logs, f"SELECT count(*), max(bytes) FROM t WHERE {test}", route="rebuilt")
+        make_patient(cluster)
+        stats = checked_stats(logs, f"SELECT count(*), max(bytes) FROM t WHERE {test}", route="rebuilt", hedges=False)
         # Nine whole symbols take over 30 bytes.
         assert stats["network_bytes"] < 10 * APPENDS * ROWS, test
+    for peer in range(14):
+        cluster.drag(peer)
     with cluster.while_frozen(3, 4, 7, 11):
         for test in [*narrow, "address = '2001:db8::77'", "drops = 1 AND switch = 7", "drops = 0"]:
             checked_stats(logs, f"SELECT count(*), max(bytes), max(address) FROM t WHERE {test}")

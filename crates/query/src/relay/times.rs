@@ -9,7 +9,7 @@ use layout::{ColumnId, Summary};
 
 use crate::plan::Span;
 
-/// The filters are tried on every stripe, on the I/O thread, so longer ones are passed over.
+/// For all filters together. They are tried on every stripe, on the I/O thread, so those that do not fit are passed over.
 const MOST_BYTES: usize = 64 << 10;
 
 pub(crate) struct TimeFilters<'a> {
