@@ -4,11 +4,14 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import pytest
+
 from core_tools import attempt
 
 MACHINES, PEERS, SLOW = 18, 36, (2, 10, 12, 16)
 
 
+@pytest.mark.own_cores(4)
 def test_appends_go_round_four_machines_with_slow_disks(start_cluster):
     cluster = start_cluster(peers=PEERS, flags=["--drag", "--grace-seconds", 3600, "--stripe-rows", 100])
     cluster.kill(*range(PEERS))

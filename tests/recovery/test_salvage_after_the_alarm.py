@@ -12,6 +12,7 @@ import pytest
 from cluster import Refused, eventually
 from recovery.lost_end import PATIENT, ask, await_sealed, await_search, by_every_route, files, given_up, status, voters_now
 from recovery.test_commits_that_five_voters_forgot import alarm, black_out, lose_commits
+from test_late_voter_after_a_restore import with_lasting_voters
 
 
 def await_finds(cluster):
@@ -46,7 +47,8 @@ def forget_on_all(cluster, shelf, work):
 
 @pytest.mark.parametrize("notes_get, appends", [(None, 150), (3, 60)], ids=["a_long_lost_end", "an_early_alarm"])
 def test_the_restored_tables_have_each_forgotten_row_once(start_cluster, tmp_path, notes_get, appends):
-    cluster = start_cluster(peers=22, flags=[*PATIENT, "--stripe-rows", 25])
+    # So many appends can outlast the voters' grace, and the successors of the four that are off would remember them.
+    cluster = with_lasting_voters(start_cluster(peers=22, flags=[*PATIENT, "--stripe-rows", 25]))
     lose_commits(cluster, tmp_path, 0, [10] * appends, notes_get=notes_get)
     await_finds(cluster)
     assert sum(rows for _, rows in given_up(cluster)) == 10 * appends
