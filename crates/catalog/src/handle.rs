@@ -453,7 +453,7 @@ impl Catalog {
         self.0.routes.leader()
     }
 
-    /// The texts in the trash, as of this snapshot or a later one. It needs version 4.
+    /// The texts in the trash, as of this snapshot or a later one. It needs version 5.
     pub async fn texts(&self, at_least: Snapshot, wanted: WantedTexts) -> Result<TextListing, CatalogError> {
         let listing = Box::pin(crate::texts::list(&self.0.link, at_least, wanted));
         Ok(self.0.link.within(READ_LIMIT, listing).await?)

@@ -100,7 +100,7 @@ pub(crate) enum Kind {
 }
 
 /// Two bytes for each part. Times are in milliseconds. The fifth is 0 unless the peer is refilling, and then 1 unless it names
-/// a day. The sixth is 0 unless it names one. Version 3 neither writes nor reads that.
+/// a day. The sixth is 0 unless it names one. Versions before 5 neither write nor read that.
 pub(crate) fn write_load(
     Load { short, long, disk, lag, is_refilling, whole_from_day, mirrored_from_day }: Load,
 ) -> [[u8; 2]; 6] {

@@ -21,7 +21,7 @@ impl Request for Reach {
     const NAME: &'static str = "net.reach";
 }
 
-/// The same for a query that waits, so it listens only for a few timeouts. It is sent from version 4 on.
+/// The same for a query that waits, so it listens only for a few timeouts. It is sent from version 5 on.
 #[derive(Serialize, Deserialize)]
 struct Hear(Vec<PeerId>);
 
@@ -64,7 +64,7 @@ impl Net {
 
     /// As [`Net::reached_by`], but sooner where peers are prompt.
     pub async fn heard_by(&self, peer: PeerId, others: &[PeerId]) -> Option<Vec<PeerId>> {
-        if self.gate().active < format::V4 {
+        if self.gate().active < format::V5 {
             return self.reached_by(peer, others).await;
         }
         self.within(LISTENING * 2, self.call(peer, Hear(others.to_vec()))).await?.ok()

@@ -78,7 +78,7 @@ impl Net {
         left_behind.into_iter().for_each(|(peer, _)| self.link(peer).hang_up());
     }
 
-    /// Comes before a migration. A disk that a restore has left out may know of a higher floor than the log has.
+    /// Comes before a migration, or the leap after a restore. A disk that a restore has left out may know of a higher floor than the log has.
     pub fn keep_out_older_programs(&self) {
         let mut state = self.0.versions.state.lock();
         state.migrates = true;

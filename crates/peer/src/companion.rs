@@ -77,7 +77,7 @@ pub(crate) fn outliving(view: &View) -> Vec<String> {
 }
 
 impl Peer {
-    /// Has it made if there is none. That is [`Error::Forbidden`] while a binary of version 3 leads the catalog.
+    /// Has it made if there is none. That is [`Error::Forbidden`] while a binary before version 5 leads the catalog.
     pub async fn companion_of(&self, table: &str) -> Result<Arc<Table>, Error> {
         let (name, mut view) = (format!("{table}{SUFFIX}"), self.fresh_view().await?);
         if view.table(&name).is_none() {

@@ -62,14 +62,14 @@ impl Disposal {
 pub(crate) enum Ending {
     Discard,
     Keep,
-    /// The floor is under 4, so the catalog has no trash for texts.
-    AsInVersion3,
+    /// The floor is under 5, so the catalog has no trash for texts.
+    AsInVersion4,
 }
 
 impl Ending {
     pub fn of(is_dated: bool, view: &View) -> Ending {
         match is_dated {
-            _ if view.gate().floor < format::V4 => Ending::AsInVersion3,
+            _ if view.gate().floor < format::V5 => Ending::AsInVersion4,
             true => Ending::Discard,
             false => Ending::Keep,
         }

@@ -82,9 +82,9 @@ impl Peer {
         self.add_columns(table, &COLUMNS).await
     }
 
-    /// Likewise, for a table from a fresh view. `None` if no final total counts in it, so that it needs none.
+    /// Likewise, for a table from a fresh view. `None` if it takes no flows, or the leader may not know these columns yet.
     pub async fn add_wrap_columns(&self, table: Arc<Table>) -> Result<Option<Arc<Table>>, Error> {
-        if !takes_flows(&table) || self.0.catalog.view().gate().active < format::V4 {
+        if !takes_flows(&table) || self.0.catalog.view().gate().active < format::V5 {
             return Ok(None);
         }
         self.add_columns(table, &WRAP_COLUMNS).await.map(Some)

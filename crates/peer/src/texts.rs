@@ -28,7 +28,7 @@ pub(crate) fn no_room() -> Error {
 
 impl Peer {
     async fn list_texts(&self, view: &View, wanted: WantedTexts) -> Result<TextListing, Error> {
-        if view.gate().floor < format::V4 {
+        if view.gate().floor < format::V5 {
             return Ok(TextListing::default());
         }
         Ok(self.0.catalog.texts(view.snapshot(), wanted).await?)

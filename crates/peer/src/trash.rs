@@ -69,7 +69,7 @@ impl Peer {
             TrashOrder::PurgeExpired { table } => {
                 purge(Purged::Expired(view.table(&table).ok_or(Error::UnknownTable(table))?.id))
             }
-            TrashOrder::PurgeTexts if view.gate().floor < format::V4 => return Ok(view.snapshot()),
+            TrashOrder::PurgeTexts if view.gate().floor < format::V5 => return Ok(view.snapshot()),
             TrashOrder::PurgeTexts => purge(Purged::Texts),
             TrashOrder::PurgeAll => purge(Purged::All),
             TrashOrder::ResumeExpiry => Command::ResumeExpiry,

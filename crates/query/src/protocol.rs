@@ -180,7 +180,7 @@ pub(crate) struct Batch {
     pub leads: usize,
 }
 
-/// A batch that its lead can be asked about. It is sent from version 4 on.
+/// A batch that its lead can be asked about. It is sent from version 5 on.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct NumberedBatch {
     /// Random.
@@ -220,7 +220,7 @@ pub(crate) struct HandedIn {
     pub given_up: BTreeSet<usize>,
 }
 
-/// Peers of version 3 tell others of their stragglers. Nothing is done about it.
+/// Peers before version 5 tell others of their stragglers. Nothing is done about it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Doubts(Vec<PeerId>);
 

@@ -1,4 +1,4 @@
-//! What peers of version 3 still send, and this version has no use for.
+//! What peers before version 5 still send, and this version has no use for.
 
 use std::sync::Arc;
 

@@ -336,34 +336,42 @@ pub enum Command {
         /// Those by which [`AppendRequest::expired`] is right.
         horizons: RangeInclusive<i64>,
     },
-    /// A [`Command::DropView`] whose request had a date, so that no text is kept. It needs version 4.
+    /// A [`Command::DropView`] whose request had a date, so that no text is kept. It needs version 5.
     DiscardView {
         view: TableId,
         cascade: bool,
     },
     /// Likewise a [`Command::CreateView`] that may replace one.
     OverwriteView(Box<SqlView>),
-    /// A [`Command::DropRollup`] whose request had no date, with the statement to keep. It needs version 4.
+    /// A [`Command::DropRollup`] whose request had no date, with the statement to keep. It needs version 5.
     RetireRollup {
         rollup: RollupId,
         statement: String,
     },
     /// A [`Command::Move`] of each stripe, with its count of moves. Those for which the fleet's budget has no room are
-    /// passed over. It needs version 4.
+    /// passed over. It needs version 5.
     MoveMany {
         stripes: Vec<(StripeId, u32)>,
         to: Target,
     },
-    /// A [`Command::Holds`] of each stripe, with the group and the count of moves. It needs version 4.
+    /// A [`Command::Holds`] of each stripe, with the group and the count of moves. It needs version 5.
     HoldsMany {
         peer: PeerId,
         stripes: Vec<(StripeId, GroupId, u32)>,
     },
-    /// The rollup cannot hold this stripe, whose rows will answer for themselves. See `passed_over`. It needs version 4.
+    /// The rollup cannot hold this stripe, whose rows will answer for themselves. See `passed_over`. It needs version 5.
     PassOver {
         rollup: RollupId,
         stripe: StripeId,
         why: String,
+    },
+    /// A [`Command::LeapPast`] that finalizes the version `to`. It needs version 5.
+    LeapPastInto {
+        to: format::Version,
+        number: u64,
+        old_end: Snapshot,
+        since_1970: Duration,
+        chance: u64,
     },
 }
 
@@ -509,7 +517,13 @@ pub enum Outcome {
         rows: u64,
         behind: Option<Behind>,
     },
-    /// From version 4, the first reply again if that added rows. The proposer must wait for a view that has the snapshot.
+    /// [`Self::Committed`] by another copy of the append in this very entry, so perhaps with other pieces. The proposer must
+    /// wait for a view that has the entry. It is for the commits of version 4.
+    CommittedAlongside {
+        rows: u64,
+        behind: Option<Behind>,
+    },
+    /// From version 5, the first reply again if that added rows. The proposer must wait for a view that has the snapshot.
     CommittedBefore {
         snapshot: Snapshot,
         rows: u64,
@@ -588,11 +602,14 @@ pub enum Refusal {
     #[error("a recovery has lost the record of the producer's last kept append")]
     PlaceLost,
     #[error("the producer had reached sequence {latest} in a dropped table of that name")]
-    SequenceOfDroppedTable { latest: u64, note: crate::Note },
+    SequenceOfDroppedTable { latest: u64 },
     #[error("the horizon has passed other rows than its writer counted")]
     Miscounted,
     #[error("the trash has no room for the text")]
     TextsFull,
+    /// From version 5, in place of [`Self::SequenceOfDroppedTable`] if that append had a note.
+    #[error("the producer had reached sequence {latest} in a dropped table of that name")]
+    NoteOfDroppedTable { latest: u64, note: crate::Note },
 }
 
 /// A command as it is stored in the log.

@@ -61,6 +61,7 @@ impl Command {
             Command::SetPanels(_)
             | Command::Leap { .. }
             | Command::LeapPast { .. }
+            | Command::LeapPastInto { .. }
             | Command::Migrate { .. }
             | Command::LimitProducers { .. } => Proposer::Leader,
             Command::Admit(peers) if !peers.is_empty() => Proposer::Leader,

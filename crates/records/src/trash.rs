@@ -85,7 +85,7 @@ pub enum Purged {
     All,
     /// What `recover` gave up, and cannot be restored. This ends the [`crate::Salvage`], if all peers have been searched.
     Unsalvaged,
-    /// The [`crate::Texts`]. It needs version 4.
+    /// The [`crate::Texts`]. It needs version 5.
     Texts,
 }
 

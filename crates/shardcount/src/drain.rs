@@ -160,7 +160,7 @@ impl Spool {
             .map(|list| list.as_array().map_or(&[][..], Vec::as_slice));
         let own = behind.iter().filter(|it| it["peer"] == id);
         let tables = BTreeSet::from_iter(own.map(|it| printable(it["table"].as_str().unwrap_or_default())));
-        // Version 3 gives no list.
+        // Versions before 5 give no list.
         let unheard = status["listeners"]["unheard_peers"].as_array();
         if !tables.is_empty() {
             Self::Behind(tables)

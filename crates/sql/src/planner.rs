@@ -9,7 +9,7 @@ use datafusion::common::ScalarValue;
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{EmptyRelation, FetchType, LogicalPlan};
 use datafusion::sql::sqlparser::ast;
-use format::{Gate, V4, Version};
+use format::{Gate, V5, Version};
 use layout::{Schema, SqlView, Table, Type};
 
 use crate::above::Above;
@@ -61,7 +61,7 @@ pub trait Tables {
 
     /// The versions that the cluster has agreed on.
     fn gate(&self) -> Gate {
-        Gate::at(V4)
+        Gate::at(V5)
     }
 }
 
@@ -230,6 +230,7 @@ impl Planner {
         tables: &dyn Tables,
         now: Option<SystemTime>,
     ) -> Result<SqlView, SqlError> {
+        gate::check_view(&written.query, tables.gate().floor)?;
         let binding = Binding::new(written.zone.as_ref().map_or(session.time_zone(), TimeZone::shown));
         let (mut view, plan) = self.binder(session, tables, now, &binding, None).define_view(written)?;
         crate::system::check_new_name(&view.name)?;

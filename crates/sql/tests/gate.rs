@@ -1,9 +1,9 @@
-//! What the planner refuses while a cluster is upgraded from version 3.
+//! What the planner refuses while a cluster is upgraded from version 3 or 4.
 
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
-use format::{Gate, V3, V4};
+use format::{Gate, V3, V4, V5};
 use layout::{Labels, Schema, Table, TableId, Type};
 use shardcount_sql::{Planner, Session, Tables};
 
@@ -45,5 +45,19 @@ fn only_what_version_3_lacks_waits_for_the_gate() {
         let session = Session::in_zone(&zone.parse().unwrap());
         let plan = |gate| Planner::shared().plan_in(&session, text, &Cluster(gate), Some(UNIX_EPOCH));
         assert_eq!(gates.map(|gate| plan(gate).is_ok()), [0, 1, 2].map(|gate| gate >= first_gate), "{text}");
+    }
+}
+
+#[test]
+fn what_version_4_lacks_is_queried_at_once_and_waits_for_the_floor_in_a_view() {
+    let gates = [Gate::at(V4), Gate { active: V5, floor: V4 }, Gate::at(V5)];
+    for query in [
+        "SELECT time_bucket_gapfill ('1 hour', ts) AS at, count(*) FROM t WHERE ts >= '2027-01-01' AND ts < '2027-01-02' GROUP BY 1",
+        "SELECT count(*) FROM t WHERE text::INET <<= any /* all */ (ARRAY['10.0.0.0/8']::CIDR[])",
+    ] {
+        let plans =
+            |text: &str| gates.map(|gate| Planner::shared().plan(text, &Cluster(gate), UNIX_EPOCH).is_ok());
+        assert_eq!(plans(query), [true; 3], "{query}");
+        assert_eq!(plans(&format!("CREATE VIEW v AS {query}")), [false, false, true], "{query}");
     }
 }

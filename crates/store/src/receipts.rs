@@ -12,6 +12,7 @@ use layout::log::EntryId;
 use layout::{AppendId, Entry, Snapshot};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 
 use crate::envelope::{self, Unreadable};
 use crate::notes::Notes;
@@ -39,7 +40,7 @@ pub struct Receipt {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Source {
-    /// The catalog told a writer of the commit, and the writer has told this peer.
+    /// The catalog told a writer of the commit, and the writer has told this peer. At version 4 it is mostly the writer itself.
     Reply,
     /// This peer is a member of the stripe's group.
     Feed,
@@ -109,6 +110,8 @@ struct Head {
 #[derive(Default)]
 struct Waiting {
     receipts: Vec<Receipt>,
+    /// To be told once those have been written.
+    waiters: Vec<oneshot::Sender<()>>,
     has_writer: bool,
     has_failed: bool,
 }
@@ -169,14 +172,19 @@ impl Book {
     /// After a failure the receipts go on waiting.
     fn write(&self, disk: &dyn Disk) -> Result<(), StoreError> {
         let mut head = self.head.lock();
-        let receipts = std::mem::take(&mut self.waiting.lock().receipts);
+        let (receipts, waiters) = {
+            let mut waiting = self.waiting.lock();
+            (std::mem::take(&mut waiting.receipts), std::mem::take(&mut waiting.waiters))
+        };
         if receipts.is_empty() {
             return Ok(());
         }
         let written = head.write(disk, &receipts);
         let mut waiting = self.waiting.lock();
         waiting.has_failed = written.is_err();
-        written.inspect_err(|_| waiting.receipts.extend(receipts))
+        written.inspect_err(|_| waiting.receipts.extend(receipts))?;
+        waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
+        Ok(())
     }
 
     /// With `closes`, later receipts go to another file. No writing waits for the sync.
@@ -269,6 +277,24 @@ impl Store {
         }
     }
 
+    /// For version 4. Says whether the receipt would now outlast the process. It takes as long as the disk does.
+    pub async fn write_receipt(&self, receipt: Receipt) -> bool {
+        let (waiter, written) = oneshot::channel();
+        {
+            let mut waiting = self.0.book.waiting.lock();
+            if waiting.receipts.len() >= MOST_WAITING {
+                return false;
+            }
+            waiting.receipts.push(receipt);
+            if waiting.has_failed {
+                return false;
+            }
+            waiting.waiters.push(waiter);
+        }
+        self.note_receipts([]);
+        written.await.is_ok()
+    }
+
     /// After a failure, only [`Store::sync_receipts`] tries again until one has succeeded.
     async fn write_receipts(self) {
         loop {
@@ -277,6 +303,7 @@ impl Store {
             let mut waiting = self.0.book.waiting.lock();
             let written = written.inspect_err(|error| tracing::debug!(%error, "cannot write receipts"));
             if written.is_err() || waiting.receipts.is_empty() {
+                waiting.waiters.clear();
                 waiting.has_writer = false;
                 return;
             }

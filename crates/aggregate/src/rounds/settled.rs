@@ -2,7 +2,7 @@
 //!
 //! Beside its bounds, a reply may carry the states of a few groups. It then has *all* of its rows that are of any group
 //! with one of their hashes. A merged reply keeps the hashes that each of its parts has settled, and a part that is whole
-//! has settled every hash. Any choice of hashes is sound, and so is none, which is what peers of version 3 choose.
+//! has settled every hash. Any choice of hashes is sound, and so is none, which is what peers before version 5 choose.
 
 use hashbrown::HashSet;
 

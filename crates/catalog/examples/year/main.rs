@@ -134,7 +134,7 @@ fn main() {
     println!("a checkpoint: {:.1} MiB", stored.len() as f64 / MIB);
     time("decoding it", || format::decode::<State>(&stored).is_ok());
     times(&state);
-    for (lost, floor) in [1, 12].into_iter().flat_map(|lost| [(lost, format::V3), (lost, format::V4)]) {
+    for (lost, floor) in [1, 12].into_iter().flat_map(|lost| [(lost, format::V4), (lost, format::V5)]) {
         outage::repair(state.clone(), lost, floor);
     }
 }

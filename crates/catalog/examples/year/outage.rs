@@ -48,7 +48,7 @@ fn reports(view: &View) -> Vec<Command> {
     arrived.into_iter().flat_map(|(peer, stripes)| view.report_arrivals(peer, &stripes)).collect()
 }
 
-/// Under a `floor` of version 3 each stripe has commands of its own.
+/// Under a `floor` of version 4 each stripe has commands of its own.
 pub fn repair(mut state: State, lost: usize, floor: format::Version) {
     state.common.gate = format::Gate::at(floor);
     let lost = Vec::from_iter(state.view(CELL).peers_of(CELL).map(|peer| peer.id).step_by(11).take(lost));

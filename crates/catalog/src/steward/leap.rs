@@ -31,8 +31,17 @@ impl Steward {
     /// Whether the numbers are past the incarnation.
     pub(super) async fn leap_past_restore(&self, voter: &Voter) -> bool {
         let Some(old_end) = self.end_of_restored_log(voter) else { return true };
+        // The log's tail may have the leap, and the cluster may be about to be upgraded one by one.
+        if !self.leads_and_has_applied_all(voter).await {
+            return false;
+        } else if self.end_of_restored_log(voter).is_none() {
+            return true;
+        }
         let (number, chance) = (self.link.net.incarnation().0, self.link.host.random());
-        let leap = Command::LeapPast { number, old_end, since_1970: self.since_1970(), chance };
+        let to = self.link.net.program().newest;
+        // An older program may have declared the restore, and may have been started on some of the disks.
+        self.link.net.keep_out_older_programs();
+        let leap = Command::LeapPastInto { to, number, old_end, since_1970: self.since_1970(), chance };
         voter.write(&[Proposal::new(0, old_end, leap)]).await.is_some()
             && self.end_of_restored_log(voter).is_none()
     }

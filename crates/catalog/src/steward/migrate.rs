@@ -7,7 +7,6 @@
 use std::time::UNIX_EPOCH;
 
 use layout::Snapshot;
-use net::timing;
 use records::{Command, Proposal};
 
 use super::Steward;
@@ -25,14 +24,11 @@ impl Steward {
             return true;
         }
         let _alone = self.migrating.lock().await;
-        if !voter.leads() {
-            return false;
-        }
         // A new leader may have yet to apply the entry that raised the floor, and older programs may then be among its voters.
-        let applied =
-            self.link.within(timing::DECISION, voter.replica.reaches(Snapshot(voter.log_end()))).await;
-        if applied.is_err() || !self.awaits_migration(voter) {
-            return applied.is_ok();
+        if !self.leads_and_has_applied_all(voter).await {
+            return false;
+        } else if !self.awaits_migration(voter) {
+            return true;
         }
         let (host, net) = (&self.link.host, &self.link.net);
         net.keep_out_older_programs();

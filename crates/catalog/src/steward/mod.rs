@@ -42,6 +42,12 @@ impl Steward {
     async fn open_log(&self, voter: &Voter) -> bool {
         self.migrate(voter).await && self.leap_past_restore(voter).await
     }
+
+    /// Comes before an entry that older programs cannot decode, since the log's tail may make it needless.
+    async fn leads_and_has_applied_all(&self, voter: &Voter) -> bool {
+        let applied = voter.replica.reaches(layout::Snapshot(voter.log_end()));
+        voter.leads() && self.link.within(net::timing::DECISION, applied).await.is_ok()
+    }
 }
 
 impl Owner<Replicated> for Steward {

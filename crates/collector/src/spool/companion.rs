@@ -1,6 +1,6 @@
 //! Keeps the counts that a table of flows has no column for, until they are in the table's companion.
 //!
-//! A leader of version 3 lets a listener add no column and make no table, and it may lead for days. A flow's row is stored
+//! A leader before version 5 lets a listener make no table, and one of version 3 add no column, and it may lead for days. A flow's row is stored
 //! at once all the same. Its counts then go into a lane of their own, which waits until the cluster can have a companion.
 //!
 //! Counts are kept before their batch is sent, with the name of that attempt, and are sent only if the catalog has committed that
@@ -35,7 +35,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(20);
 /// Why counts stay for now.
 #[derive(Debug, thiserror::Error)]
 enum Delay {
-    #[error("a binary of version 3 leads the catalog")]
+    #[error("a binary before version 5 leads the catalog")]
     OldLeader,
     #[error(transparent)]
     Cluster(#[from] Error),

@@ -2,7 +2,7 @@
 //!
 //! Each listener has a [`Lane`], which does what its `backlog` says. Records that are committed in time are never written.
 //! A `file` is sealed to a `key` that the disk lacks. What earlier runs have left is `inherited`, and is appended beside the
-//! new records. Both take their `route`, and keep a `pace`. Version 3 leaves the files alone, so they outlast a return to its binary.
+//! new records. Both take their `route`, and keep a `pace`. Earlier versions leave the files alone, so they outlast a return to their binaries.
 
 mod backlog;
 mod companion;

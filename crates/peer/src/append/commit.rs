@@ -25,7 +25,7 @@ const MOST_GONE_ON: usize = 4096;
 pub(super) struct Committed {
     ack: Ack,
     table: TableId,
-    /// `None` without rows, and for the retry of an append from before version 4.
+    /// `None` without rows, and for the retry of an append from before version 5.
     by: Option<Pieces>,
     /// Whether this peer's view may lack a leap that came before the commit.
     needs_view: bool,
@@ -43,7 +43,9 @@ impl Committed {
 pub(crate) fn error_of(refusal: Refusal, table: &Table) -> Option<Error> {
     Some(match refusal {
         Refusal::StaleSequence { latest } => Error::StaleSequence { latest },
-        Refusal::SequenceOfDroppedTable { latest, .. } => Error::SequenceOfDroppedTable { latest },
+        Refusal::SequenceOfDroppedTable { latest } | Refusal::NoteOfDroppedTable { latest, .. } => {
+            Error::SequenceOfDroppedTable { latest }
+        }
         Refusal::StaleGeneration => Error::StaleGeneration,
         Refusal::ForeignProducer => Error::ForeignProducer,
         Refusal::TooMany => Error::TooManyProducers,
@@ -93,6 +95,10 @@ impl Peer {
                 let by = (snapshot == decided && rows > 0 && group != NOWHERE).then_some(own);
                 committed(snapshot, rows, behind, by, false).await
             }
+            (snapshot, Outcome::CommittedAlongside { rows, behind }) => {
+                self.0.catalog.view_at(snapshot, None).await?;
+                committed(snapshot, rows, behind, None, false).await
+            }
             (_, Outcome::CommittedBefore { snapshot, rows, behind, by }) => {
                 committed(snapshot, rows, behind, Some(by), true).await
             }
@@ -111,10 +117,12 @@ impl Peer {
         let (catalog, Committed { ack, table, by, needs_view, offset }) = (&self.0.catalog, committed);
         let Some(pieces) = by else { return Ok(ack) };
         let (mut view, has_leapt) = (catalog.view(), |view: &View| view.common().lost.offset() != offset);
-        if needs_view || view.gate().floor >= format::V4 && has_leapt(&view) {
+        if needs_view || view.gate().floor >= format::V5 && has_leapt(&view) {
             view = catalog.view_at(ack.snapshot, None).await.or(Err(Error::NoQuorum))?;
         }
-        if view.gate().floor < format::V4 {
+        if view.gate().floor < format::V5 {
+            drop(view);
+            Box::pin(self.note_reply(pieces, ack.snapshot)).await;
             return Ok(ack);
         }
         // A receipt names this view's history. After a leap that may be another than the one which answered.
@@ -156,6 +164,7 @@ impl Peer {
             Outcome::Refused(
                 Refusal::StaleSequence { .. }
                 | Refusal::SequenceOfDroppedTable { .. }
+                | Refusal::NoteOfDroppedTable { .. }
                 | Refusal::StaleGeneration
                 | Refusal::ForeignProducer
                 | Refusal::TooMany,

@@ -17,6 +17,7 @@ pub(crate) mod tests;
 mod times;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use arrow::array::RecordBatch;
@@ -88,6 +89,8 @@ pub(crate) struct Writer {
     pub slots: deliver::Slots,
     /// Each append that began with no alarm for lost commits has a receiver, until it has disowned its attempts.
     pub before_the_alarm: tokio::sync::watch::Sender<()>,
+    /// Whether the members wrote the last receipt of version 4 before this peer had.
+    pub has_slow_receipts: AtomicBool,
 }
 
 impl Writer {
@@ -108,6 +111,7 @@ impl Writer {
             sender: deliver::Sender::new(net),
             slots: deliver::Slots::new(store),
             before_the_alarm: Default::default(),
+            has_slow_receipts: AtomicBool::new(false),
         }
     }
 }

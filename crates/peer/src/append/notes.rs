@@ -24,13 +24,14 @@ impl Peer {
     /// The same, or else that of its latest append to a dropped table of this name, or else an empty one.
     pub async fn note_by_name(&self, table: &Table, producer: String) -> Result<Note, Error> {
         let note = self.note_of(table, producer.clone()).await?;
-        if note.is_some() || self.0.catalog.view().gate().floor < format::V4 {
+        if note.is_some() || self.0.catalog.view().gate().floor < format::V5 {
             return Ok(note.unwrap_or_default());
         }
         // It has a row, so it is refused in any case, and leaves no producer behind.
         let envelope = Envelope { producer: Some((producer, 0)), is_by_name: true, ..Envelope::default() };
         match self.0.catalog.propose(Command::Commit(self.nowhere(table.id, 1, &envelope))).await?.1 {
-            Outcome::Refused(Refusal::SequenceOfDroppedTable { note, .. }) => Ok(note),
+            Outcome::Refused(Refusal::NoteOfDroppedTable { note, .. }) => Ok(note),
+            Outcome::Refused(Refusal::SequenceOfDroppedTable { .. }) => Ok(Note::default()),
             Outcome::Refused(refusal) => error_of(refusal, table).map_or(Ok(Note::default()), Err),
             other => unreachable!("a commit in no group gave {other:?}"),
         }

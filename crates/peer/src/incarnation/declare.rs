@@ -64,8 +64,8 @@ pub fn declare_restore(
     } else if incarnation.0 < copy.last_append {
         return Err(RestoreError::TooLow(copy.last_append));
     }
-    // An older program would ignore the restore.
-    catalog::demand_version(&disk, format::V4)?;
+    // An older program would ignore the restore, or could not read its file.
+    catalog::demand_version(&disk, upgrade::PROGRAM.newest)?;
     files::replace(&disk, FILE, [Saved::of(incarnation, Stage::Declared { before, last_term })])?;
     Ok(if disk.list("catalog")?.is_empty() { Declared::WithoutACopy } else { Declared::OnACopy })
 }

@@ -21,9 +21,9 @@ pub(crate) struct Saved {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Stage {
-    /// By the command, which may yet be repeated with another number. The copy was of the incarnation `before`, and its log
-    /// ended in `last_term`.
-    Declared { before: Incarnation, last_term: u64 },
+    /// What version 4 wrote for [`Stage::Declared`]. [`Saved::open`] converts it.
+    #[serde(rename = "Declared")]
+    DeclaredByVersion4 { before: Incarnation },
     /// It has chosen to follow others, and the disk may still have the history that they abandoned.
     Leaving,
     /// That history is set aside.
@@ -31,6 +31,10 @@ pub(super) enum Stage {
     /// It has seen the catalog work.
     #[default]
     Serving,
+    /// By the command, which may yet be repeated with another number. The copy was of the incarnation `before`, and its log
+    /// ended in `last_term`.
+    #[serde(rename = "DeclaredWithTerm")]
+    Declared { before: Incarnation, last_term: u64 },
 }
 
 impl Saved {
@@ -48,6 +52,10 @@ impl Saved {
             bytes => bytes.unwrap_or_default(),
         };
         let mut saved = files::parse(&bytes, FILE)?.records.pop().unwrap_or_default();
+        if let Stage::DeclaredByVersion4 { before } = saved.stage {
+            // It took every entry for the copy's.
+            saved.stage = Stage::Declared { before, last_term: u64::MAX };
+        }
         if saved.stage == Stage::Leaving {
             set_history_aside(disk, saved.incarnation)?;
             saved.stage = Stage::Following;
@@ -99,6 +107,15 @@ mod tests {
     #[test]
     fn stored_shapes_are_those_of_their_versions() {
         format::shape::check(FILE);
+    }
+
+    #[test]
+    fn a_restore_that_version_4_declared_is_still_declared() -> io::Result<()> {
+        let root = tempfile::tempdir()?;
+        let (disk, before) = (LocalDisk::new(root.path()), Incarnation(3));
+        files::replace(&disk, FILE, [Saved::of(Incarnation(9), Stage::DeclaredByVersion4 { before })])?;
+        assert_eq!(Saved::open(&disk)?.stage, Stage::Declared { before, last_term: u64::MAX });
+        Ok(())
     }
 
     #[test]

@@ -21,6 +21,7 @@ mod memory;
 mod notes;
 mod plan;
 mod receipts;
+mod replies;
 mod survey;
 mod unmarked;
 mod unsynced;
@@ -112,14 +113,17 @@ fn is_due_after_alarm(view: &View) -> bool {
 fn duty(view: &View, me: PeerId) -> Option<impl PartialEq + use<>> {
     let since = view.salvage()?.since;
     let peers = Vec::from_iter(view.peers_of(view.cell()).map(|peer| (peer.id, peer.up, peer.draining)));
-    (searcher(view, view.cell()) == Some(me))
-        .then(|| (since, view.gate(), peers, other_cells_in_the_dark(view), is_due_after_alarm(view)))
+    (searcher(view, view.cell()) == Some(me)).then(|| {
+        let all_can_tell = replies::may_yet_tell(view).all(|peer| peer.up);
+        (since, view.gate(), peers, all_can_tell, other_cells_in_the_dark(view), is_due_after_alarm(view))
+    })
 }
 
 impl Peer {
     pub(crate) fn start_salvage(&self) {
         self.serve_inventories();
         self.serve_receipts();
+        self.serve_replies();
         self.serve_unmarked();
         self.serve_strangers();
         self.serve_claims();

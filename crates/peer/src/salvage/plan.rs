@@ -288,6 +288,7 @@ impl<'a> Plan<'a> {
         });
         // Only those with the same holders share a stripe, since a member that lacks one piece cannot use the others.
         let (mut groups, mut stripes) = (BTreeMap::new(), BTreeMap::<_, Vec<_>>::new());
+        let mut is_waiting = false;
         for (&append, (piece, holders)) in pieces {
             let batch = self.batch_of(append);
             let is_awaited = batch.is_some_and(|batch| self.awaited.contains(&batch));
@@ -316,6 +317,10 @@ impl<'a> Plan<'a> {
             let is_uncertain = is_lookalike || fates.is_uncertain(append, piece.born);
             match group {
                 None => self.finds.remainder.unreadable_rows += piece.summary.rows,
+                Some(_) if fates.is_open(append, piece.born) => {
+                    is_waiting = true;
+                    self.finds.remainder.unreadable_rows += piece.summary.rows;
+                }
                 Some(_) if !self.spend(1) => break,
                 Some(group) => stripes
                     .entry((self.place_of(definition), is_uncertain, holders, group.clone()))
@@ -330,6 +335,8 @@ impl<'a> Plan<'a> {
             rows: if is_uncertain { Found::Uncertain(appends) } else { Found::Appends(appends) },
         };
         self.finds.finds.extend(stripes.into_iter().map(find));
+        // Or a purge could end the salvage between another cell's last report and this one's next.
+        self.finds.remainder.has_more |= is_waiting && self.finds.remainder.silent_peers == 0;
         taken
     }
 

@@ -3,6 +3,7 @@
 //! Five members sync a [`Receipt`] before a client hears of a commit (see `append::deliver::confirm`), and each notes one when the feed
 //! puts an append into a stripe of its group. A search asks the holders of the pieces, and so learns each append's [`Fate`].
 //! An append without one was never acknowledged, or all five disks have failed. It is *uncertain*, and is never just dropped.
+//! Version 4 has fewer: see [`replies`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,12 +14,13 @@ use format::V4;
 use futures::StreamExt;
 use layout::log::EntryId;
 use layout::{AppendId, Entry, Snapshot, StripeId};
-use net::Request;
+use net::{PeerId, Request};
 use recovery::Standing;
 use serde::{Deserialize, Serialize};
 use store::{Receipt, Source, Spared};
 use tokio::time::{sleep, sleep_until};
 
+use super::replies;
 use super::survey::{Survey, up_in_cell};
 use crate::Peer;
 
@@ -58,6 +60,21 @@ pub(super) struct Fates {
     of: BTreeMap<AppendId, Fate>,
     /// No receipts were kept before this. `None` if none are yet.
     since: Option<Snapshot>,
+    /// Those that have not told, of the peers that [`replies::may_yet_tell`].
+    untold: BTreeSet<PeerId>,
+}
+
+/// The answers of the peers that were asked for receipts.
+#[derive(Default)]
+pub(super) struct Gathered {
+    told: Vec<Told>,
+    untold: BTreeSet<PeerId>,
+}
+
+impl Gathered {
+    pub fn appends(&self) -> impl Iterator<Item = AppendId> {
+        self.told.iter().flat_map(|it| &it.receipts).map(|it| it.append)
+    }
 }
 
 /// What stands for a whole stripe of uncertain rows in a receipt. It outlasts all that names the stripe's appends.
@@ -67,7 +84,7 @@ fn mark_of(stripe: StripeId) -> AppendId {
 
 impl Fates {
     /// `view` must be newer than the receipts.
-    pub fn judge(view: &View, survey: &Survey, told: Vec<Told>) -> Fates {
+    pub fn judge(view: &View, survey: &Survey, Gathered { told, untold }: Gathered) -> Fates {
         let since = told.iter().filter_map(|it| it.since).min().filter(|_| view.gate().floor >= V4);
         let mut of = BTreeMap::<_, Fate>::new();
         for receipt in told.iter().flat_map(|it| &it.receipts).filter(|_| view.gate().floor >= V4) {
@@ -82,7 +99,7 @@ impl Fates {
         for (entry, _) in sealed.filter(|it| survey.pieces.contains_key(&it.0.append)) {
             of.entry(entry.append).or_default().was_sealed = true;
         }
-        Fates { of, since }
+        Fates { of, since, untold }
     }
 
     /// Whether a search has made the stripe of uncertain rows, and some still are. `entries` are empty if nobody knows them.
@@ -92,6 +109,11 @@ impl Fates {
             true => entries.is_empty() || fates.any(|fate| !fate.is_committed),
             false => fates.any(Fate::is_apart),
         }
+    }
+
+    /// Whether a peer that has not told may have the append's only receipt.
+    pub fn is_open(&self, append: AppendId, born: Snapshot) -> bool {
+        !self.untold.is_empty() && self.is_uncertain(append, born) && !self.of(append).was_set_apart
     }
 
     pub fn of(&self, append: AppendId) -> Fate {
@@ -152,7 +174,7 @@ impl Notice {
     }
 }
 
-fn receipt(view: &View, append: AppendId, snapshot: Snapshot, source: Source) -> Option<Receipt> {
+pub(super) fn receipt(view: &View, append: AppendId, snapshot: Snapshot, source: Source) -> Option<Receipt> {
     let heard = view.ends_since(snapshot).first().copied().or(view.last())?;
     Some(Receipt { append, snapshot, heard, source })
 }
@@ -228,12 +250,19 @@ impl Peer {
 
     /// While a search may come, it spares what that may need of appends whose pieces are elsewhere or sealed.
     pub(super) async fn forget_old_receipts(&self) {
+        if self.must_keep_replies().await {
+            return;
+        }
         let view = self.0.catalog.view();
         let may_be_searched = view.phase().is_searching() || self.standing(&view) != Standing::Member;
         let others = move |it: &Receipt| {
             let is_sought = it.source == Source::SetApart || view.has_lost(it.snapshot);
             let is_mark = it.source == Source::SetApart && view.stripe(StripeId(it.append.0)).is_some();
-            is_mark || may_be_searched && is_sought
+            // The feed may have stopped before any member heard of it.
+            let is_unheard = replies::are_with_writers(&view)
+                && it.source == Source::Reply
+                && it.snapshot > view.snapshot();
+            is_unheard || is_mark || may_be_searched && is_sought
         };
         let spared = Spared { of_earlier_processes: may_be_searched, others };
         if let Err(error) = self.0.store.forget_receipts(spared).await {
@@ -253,23 +282,41 @@ impl Peer {
     }
 
     /// Asks of all that a search may take. `None` if a peer that was surveyed does not answer, since rows would seem uncertain for that.
-    pub(super) async fn gather_receipts(&self, view: &View, survey: &Survey) -> Option<Vec<Told>> {
+    pub(super) async fn gather_receipts(&self, view: &View, survey: &Survey) -> Option<Gathered> {
         let sealed = survey.fragments.keys().filter_map(|name| survey.spent.get(name)).flatten();
         let marks = survey.fragments.keys().map(|name| mark_of(name.id));
         let appends = BTreeSet::from_iter(
             survey.pieces.keys().copied().chain(sealed.map(|it| it.0.append)).chain(marks),
         );
         if view.gate().floor < V4 || appends.is_empty() {
-            return Some(Vec::new());
+            return Some(Gathered::default());
         }
-        let peers = up_in_cell(view).chain(self.0.strangers.borrow().iter().copied()).collect();
-        let (mut answers, mut all) = (self.ask_peers(peers, TellReceipts(Arc::new(appends))), Vec::new());
-        while let Some((peer, told)) = answers.next().await {
-            if told.is_none() && survey.answered.contains(&peer) {
-                return None;
-            }
-            all.extend(told);
+        let untold = replies::may_yet_tell(view).map(|it| it.id).collect();
+        let mut gathered = Gathered { told: Vec::new(), untold };
+        let near = BTreeSet::from_iter(up_in_cell(view).chain(self.0.strangers.borrow().iter().copied()));
+        if !self.ask_for_receipts(near.clone(), appends, &mut gathered).await.is_disjoint(&survey.answered) {
+            return None;
         }
-        Some(all)
+        if replies::are_with_writers(view) {
+            self.ask_far_writers(view, survey, &near, &mut gathered).await;
+        }
+        Some(gathered)
+    }
+
+    /// Returns the peers that have not answered.
+    pub(super) async fn ask_for_receipts(
+        &self,
+        mut peers: BTreeSet<PeerId>,
+        appends: BTreeSet<AppendId>,
+        gathered: &mut Gathered,
+    ) -> BTreeSet<PeerId> {
+        let mut answers = self.ask_peers(peers.clone(), TellReceipts(Arc::new(appends)));
+        while let Some((peer, answer)) = answers.next().await {
+            let Some(told) = answer else { continue };
+            peers.remove(&peer);
+            gathered.untold.remove(&peer);
+            gathered.told.push(told);
+        }
+        peers
     }
 }

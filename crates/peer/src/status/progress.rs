@@ -95,11 +95,11 @@ impl Peer {
             Some(&spokesman) if cell != view.cell() => self.ask_progress(spokesman, Some(cell)).await,
             _ => self.progress_of_cell(view, cell).await,
         };
-        let Progress { mirrors, behind, heard } = match view.gate().active >= format::V4 {
+        let Progress { mirrors, behind, heard } = match view.gate().active >= format::V5 {
             true => join_all(view.cells().map(of_cell)).await.into_iter().collect(),
             false => self.own_progress(),
         };
-        let mirrors = if view.gate().floor < format::V4 { Coverage::default() } else { mirrors };
+        let mirrors = if view.gate().floor < format::V5 { Coverage::default() } else { mirrors };
         let silent = view.peers().filter(|peer| !heard.contains(&peer.id));
         let unheard_peers = Vec::from_iter(silent.map(|peer| peer.id.to_string()));
         (mirrors, ListenerStatus { behind, unheard: unheard_peers.len(), unheard_peers })

@@ -97,7 +97,7 @@ impl Peer {
     /// A step may be taken again, which tells whether the peers that were unaware of it still are.
     pub async fn upgrade(&self, permit: Permit, step: UpgradeStep) -> Result<Stepped, Error> {
         let asked = self.begin_change(permit).await?;
-        if matches!(step, UpgradeStep::Activate { version: format::V4, .. }) {
+        if matches!(step, UpgradeStep::Activate { version, .. } if version >= format::V4) {
             self.renew_changeovers().await?;
         }
         let (snapshot, outcome) = self.change(asked, Command::Upgrade(step)).await?;

@@ -21,7 +21,7 @@ use crate::Node;
 use crate::error::{Failure, unable};
 use crate::protocol::{Batch, Census, Finished, Task};
 
-/// Asks a head to send each of these members its news and its census. It is sent from version 4 on.
+/// Asks a head to send each of these members its news and its census. It is sent from version 5 on.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Canvass {
     /// See [`layout::Schema::altered`].
@@ -35,7 +35,7 @@ impl Request for Canvass {
     const NAME: &'static str = "query.canvass";
 }
 
-/// Asks a head to send these tasks to their leads. It is sent from version 4 on.
+/// Asks a head to send these tasks to their leads. It is sent from version 5 on.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Branch {
     /// A [`HandIn`](crate::protocol::HandIn) of this number has it answer at once, in its own reply.

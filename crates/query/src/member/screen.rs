@@ -1,13 +1,13 @@
 //! Whether a top-k's task screens its rows, and the pass that reads only some groups' rows: see [`aggregate::Screening`].
 //!
-//! The pass that bounds them all is in [`super::bound`]. Version 3 did that by other messages. They are still answered, in
+//! The pass that bounds them all is in [`super::bound`]. Versions 3 and 4 did that by other messages. They are still answered, in
 //! the way that has always meant that all rows are to be read.
 
 use std::sync::Arc;
 
 use aggregate::{Ask, Depth, Grades, MOST_SCREENED_ROWS, Passes, Pooler, Pools, Screening, Unread};
 use expr::{Expr, ValueType};
-use format::V4;
+use format::V5;
 use host::Priority;
 use layout::Digest;
 use net::{PeerId, Request};
@@ -44,7 +44,7 @@ impl Request for Peek {
     const NAME: &'static str = "query.peek";
 }
 
-/// What a lead of version 3 sends in place of [`Weigh`](super::Weigh).
+/// What a lead before version 5 sends in place of [`Weigh`](super::Weigh).
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Grade {
     pub portion: Portion,
@@ -69,7 +69,7 @@ pub(crate) struct Screen {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Aim {
-    /// Only a lead of version 3 asks for this.
+    /// Only a lead before version 5 asks for this.
     Bounding(Option<Grades>, Depth),
     Only(Pools),
 }
@@ -102,7 +102,7 @@ impl Lead<'_> {
         let pays =
             (is_far || self.job.keys.iter().any(is_wide)) && !steps.keys.is_empty() && rows >= FEWEST_ROWS;
         let is_wanted = self.task.portion.origin.options.screen.unwrap_or(pays);
-        let is_known = matches!(screening, Screening::Only(_)) || self.node.net.gate().active >= V4;
+        let is_known = matches!(screening, Screening::Only(_)) || self.node.net.gate().active >= V5;
         (is_wanted && is_known && rows <= MOST_SCREENED_ROWS).then_some(screening)
     }
 }
@@ -110,7 +110,7 @@ impl Lead<'_> {
 impl Peek {
     pub async fn run(self, node: &Node, asker: PeerId) -> <Self as Request>::Reply {
         let Peek { portion, rows, keys, depth } = self;
-        if node.net.gate().active < V4 {
+        if node.net.gate().active < V5 {
             return Ok(Done { value: false, effort: Effort::default() });
         }
         let table = node.table(&portion.share.scan, asker).await?;

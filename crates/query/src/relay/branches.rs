@@ -45,7 +45,7 @@ impl Branches {
         let may_have_any = hedges
             && round.aim == Aim::Read
             && !relay.rollups.is_empty()
-            && node.net.gate().active >= format::V4
+            && node.net.gate().active >= format::V5
             && view.cell() == node.catalog.view().cell();
         let groups = sought.lists.iter().filter(|_| may_have_any).filter_map(|list| view.group(list.group));
         let members = BTreeSet::from_iter(groups.flat_map(|group| group.members));

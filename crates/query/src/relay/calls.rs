@@ -27,7 +27,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 pub(super) struct Call<'a> {
     pub places: Places<'a>,
     pub batch: BatchId,
-    /// See [`NumberedBatch::number`]. Leads of version 3 are sent none.
+    /// See [`NumberedBatch::number`]. Leads before version 5 are sent none.
     pub number: Option<u64>,
     pub lead: PeerId,
     pub tasks: Arc<[Pending]>,

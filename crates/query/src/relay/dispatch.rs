@@ -69,7 +69,7 @@ impl<'a> Dispatch<'a> {
 
     fn new(places: Places<'a>) -> Self {
         let (Relay { node, round, .. }, began) = (places.relay, Instant::now());
-        let (options, can_ask_leads) = (round.origin.options, node.net.gate().active >= format::V4);
+        let (options, can_ask_leads) = (round.origin.options, node.net.gate().active >= format::V5);
         let rule =
             Rule { hedges: !options.no_hedges && !options.background, can_ask_leads, ..Rule::default() };
         let rule =

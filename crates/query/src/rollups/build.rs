@@ -120,7 +120,7 @@ impl Chain<'_> {
                 {
                     return self.start_afresh().await;
                 }
-                Err(Failure::Data(why)) if self.view.gate().floor >= format::V4 => {
+                Err(Failure::Data(why)) if self.view.gate().floor >= format::V5 => {
                     let (stripe, why) = (stripes[0].id, why.without_values());
                     tracing::info!(rollup = self.rollup.name, %stripe, %why, "a rollup passes over a stripe");
                     self.propose(Command::PassOver { rollup: self.rollup.id, stripe, why }).await?;

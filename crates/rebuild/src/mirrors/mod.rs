@@ -81,7 +81,7 @@ impl Mirrors {
 impl Reader {
     /// How many mirrors each slice of a recent sealed stripe is meant to have.
     pub fn mirrors(&self) -> usize {
-        if self.net.gate().floor >= format::V4 { self.mirrors.settings.copies } else { 0 }
+        if self.net.gate().floor >= format::V5 { self.mirrors.settings.copies } else { 0 }
     }
 
     /// Whether this peer mirrors that column of a slice. It never blocks.

@@ -57,7 +57,7 @@ impl Rig {
             let credentials = Some(authority.issue(id).unwrap());
             let config = net::Config { id, listen: "127.0.0.1:0".into(), advertise: None, credentials };
             let net = runtime.spawn(Net::start(config, host.clone())).await.unwrap().unwrap();
-            net.run_as(format::Program { newest: format::V4, oldest: format::V3, release: [0; 3] }, None);
+            net.run_as(format::Program { newest: format::V5, oldest: format::V3, release: [0; 3] }, None);
             parts.push((host, net, runtime, alive));
         }
         let seeds: Vec<_> = parts.iter().map(|part| (part.1.me(), part.1.address().to_owned())).collect();

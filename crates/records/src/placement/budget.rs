@@ -98,7 +98,7 @@ impl View {
     }
 
     fn move_all(&self, stripes: Vec<(StripeId, u32)>, to: Target) -> Vec<Command> {
-        if self.gate().floor >= format::V4 && !stripes.is_empty() {
+        if self.gate().floor >= format::V5 && !stripes.is_empty() {
             return vec![Command::MoveMany { stripes, to }];
         }
         stripes.into_iter().map(|(stripe, moves)| Command::Move { stripe, moves, to }).collect()
@@ -108,7 +108,7 @@ impl View {
     pub fn report_arrivals(&self, peer: PeerId, ids: &[StripeId]) -> Vec<Command> {
         let stripes = ids.iter().filter_map(|&id| self.stripe(id));
         let stripes = Vec::from_iter(stripes.filter_map(|it| Some((it.id, it.moving_to?, it.moves))));
-        if self.gate().floor >= format::V4 && !stripes.is_empty() {
+        if self.gate().floor >= format::V5 && !stripes.is_empty() {
             return vec![Command::HoldsMany { peer, stripes }];
         }
         stripes

@@ -87,7 +87,9 @@ impl State {
                     let latest = known.sequence;
                     if known.has_appended() && latest >= *sequence {
                         let is_retry = latest == *sequence && known.has_rows_of(&commit);
-                        return is_retry.then(|| known.reply()).ok_or(Refusal::StaleSequence { latest });
+                        return is_retry
+                            .then(|| self.reply_to_retry(known, group))
+                            .ok_or(Refusal::StaleSequence { latest });
                     }
                     if generation.unwrap_or_default().number < known.fenced().generation.number {
                         return Err(Refusal::StaleGeneration);
@@ -144,9 +146,20 @@ impl State {
         Ok(Outcome::Committed { snapshot, rows, behind })
     }
 
+    /// A writer takes a [`Outcome::Committed`] with its own entry's snapshot for a receipt of its pieces.
+    fn reply_to_retry(&self, known: &Producer, group: GroupId) -> Outcome {
+        let has_pieces = self.common.gate.floor >= format::V4 && self.group(group).is_ok();
+        match known.reply() {
+            Outcome::Committed { snapshot, rows, behind } if has_pieces && snapshot == self.snapshot => {
+                Outcome::CommittedAlongside { rows, behind }
+            }
+            reply => reply,
+        }
+    }
+
     /// The writer of a retry needs them for its receipts.
     fn pieces_of(&self, &Commit { group, append, summary, .. }: &Commit) -> Option<Pieces> {
-        (summary.rows > 0 && self.common.gate.floor >= format::V4).then_some(Pieces { group, append })
+        (summary.rows > 0 && self.common.gate.floor >= format::V5).then_some(Pieces { group, append })
     }
 
     /// Whether the author's token is valid, and there is room for its new producer, which brings so many rows.

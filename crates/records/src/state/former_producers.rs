@@ -23,8 +23,9 @@ pub(super) type Names = (Arc<str>, Arc<str>);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Highest {
     sequence: u64,
-    /// Of the append that had it.
-    note: Note,
+    /// From version 5, that of the append that had it. It is stored only in a [`super::Part`].
+    #[serde(skip)]
+    pub note: Note,
     /// The last drop of a table that had the producer.
     dropped: Snapshot,
     /// Until such a table is purged, the producer's own record is counted in its place.
@@ -38,6 +39,10 @@ pub(super) struct FormerProducers {
 }
 
 impl Highest {
+    pub fn with_note(self, note: Note) -> Highest {
+        Highest { note, ..self }
+    }
+
     fn bytes(self, (_, producer): &Names) -> u64 {
         if self.takes_room { bytes_of(producer) } else { 0 }
     }
@@ -89,7 +94,9 @@ impl State {
     pub(super) fn note_former_producers(&mut self, table: &Table) {
         let name = Arc::<str>::from(table.name.as_str());
         for (producer, last) in self.producers.of(table.id) {
-            let (sequence, note) = (last.sequence, last.fenced().generation.note);
+            let has_notes = self.common.gate.floor >= format::V5;
+            let (sequence, note) =
+                (last.sequence, if has_notes { last.fenced().generation.note } else { Note::default() });
             let highest = Highest { sequence, note, dropped: self.snapshot, takes_room: false };
             self.former_producers.add((name.clone(), producer.clone()), highest);
         }
@@ -123,7 +130,10 @@ impl State {
         };
         match self.former_producers.get(&self.common.tables[&commit.table].name, producer) {
             Some(Highest { sequence: latest, note, .. }) if *sequence <= latest => {
-                Err(Refusal::SequenceOfDroppedTable { latest, note })
+                Err(match note == Note::default() {
+                    true => Refusal::SequenceOfDroppedTable { latest },
+                    false => Refusal::NoteOfDroppedTable { latest, note },
+                })
             }
             _ => Ok(()),
         }

@@ -68,6 +68,8 @@ impl State {
         }
         if floor < format::V4 && gate.floor >= format::V4 {
             self.producers.mark_changeovers();
+        }
+        if floor < format::V5 && gate.floor >= format::V5 {
             self.adopt_former_views();
         }
         if floor < format::V3 {

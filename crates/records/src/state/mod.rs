@@ -225,6 +225,7 @@ impl State {
                     | Refusal::VoterFull
                     | Refusal::MayBeLate
                     | Refusal::SequenceOfDroppedTable { .. }
+                    | Refusal::NoteOfDroppedTable { .. }
                     | Refusal::Miscounted
             )
         );
@@ -299,7 +300,11 @@ impl State {
                 Ok(Outcome::Done)
             }
             Command::LeapPast { number, old_end, since_1970, chance } => {
-                self.leap_past(number, old_end, since_1970, chance);
+                self.leap_past(format::V4, number, old_end, since_1970, chance);
+                Ok(Outcome::Done)
+            }
+            Command::LeapPastInto { to, number, old_end, since_1970, chance } => {
+                self.leap_past(to, number, old_end, since_1970, chance);
                 Ok(Outcome::Done)
             }
             Command::SetPanels(panels) => self.set_panels(panels),

@@ -10,7 +10,7 @@ use super::former_producers::{Highest, Names};
 use super::producers::Producer;
 use crate::texts::{Page, PageId};
 use crate::view::Holdings;
-use crate::{CellId, Pieces};
+use crate::{CellId, Note, Pieces};
 
 const PRODUCERS_IN_A_PART: usize = 4096;
 
@@ -23,9 +23,10 @@ enum Contents {
     Producers(TableId, Vec<(Arc<str>, Producer)>),
     /// Only a floor of 4 or more has any.
     FormerProducers(Vec<(Names, Highest)>),
-    /// Likewise.
+    /// Only a floor of 5 or more has these.
     Texts(Vec<(PageId, Arc<Page>)>),
     ProducersWithPieces(TableId, Vec<(Arc<str>, Producer, Option<Pieces>)>),
+    FormerProducersWithNotes(Vec<(Names, Highest, Note)>),
 }
 
 impl Contents {
@@ -35,6 +36,15 @@ impl Contents {
         }
         let with_pieces = |(name, producer @ Producer { pieces, .. })| (name, producer, pieces);
         Contents::ProducersWithPieces(table, producers.into_iter().map(with_pieces).collect())
+    }
+
+    fn of_former_producers(former: Vec<(Names, Highest)>) -> Contents {
+        if former.iter().all(|(_, highest)| highest.note == Note::default()) {
+            return Contents::FormerProducers(former);
+        }
+        Contents::FormerProducersWithNotes(
+            former.into_iter().map(|(names, it)| (names, it, it.note)).collect(),
+        )
     }
 }
 
@@ -53,7 +63,7 @@ impl State {
         });
         let former = in_parts(std::mem::take(&mut self.former_producers).into_notes());
         let texts = std::mem::take(&mut self.texts).into_parts().map(Contents::Texts);
-        (self, cells.chain(producers).chain(former.map(Contents::FormerProducers)).chain(texts).map(Part))
+        (self, cells.chain(producers).chain(former.map(Contents::of_former_producers)).chain(texts).map(Part))
     }
 
     /// It shares memory with a state that is `like` this, as far as their records are the same.
@@ -79,6 +89,11 @@ impl State {
             }
             Contents::FormerProducers(notes) => {
                 notes.into_iter().for_each(|(names, note)| self.former_producers.add(names, note));
+            }
+            Contents::FormerProducersWithNotes(former) => {
+                for (names, highest, note) in former {
+                    self.former_producers.add(names, highest.with_note(note));
+                }
             }
         }
     }

@@ -38,7 +38,7 @@ pub(super) struct Producer {
     pub behind: Option<Behind>,
     #[serde(default)]
     pub generation: Option<Arc<Generation>>,
-    /// From version 4, if the append had rows. It is stored only in a [`super::Part`].
+    /// From version 5, if the append had rows. It is stored only in a [`super::Part`].
     #[serde(skip)]
     pub pieces: Option<Pieces>,
 }

@@ -17,8 +17,15 @@ impl State {
     /// A second leap is at this entry, since views up to it have yet to hear of the first.
     ///
     /// Older programs cannot decode the entry. The restore has kept them out so far, and the floor does from here on.
-    pub(super) fn leap_past(&mut self, number: u64, old_end: Snapshot, since_1970: Duration, chance: u64) {
-        self.finalize_up_to(format::V4);
+    pub(super) fn leap_past(
+        &mut self,
+        to: format::Version,
+        number: u64,
+        old_end: Snapshot,
+        since_1970: Duration,
+        chance: u64,
+    ) {
+        self.finalize_up_to(to);
         let numbers = &self.common.lost;
         if !numbers.must_leap_past(number) || !self.may_leap_after(old_end) {
             return;

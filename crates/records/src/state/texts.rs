@@ -1,4 +1,4 @@
-//! Keeping the texts that a request without a date ends, from version 4. See [`crate::texts`].
+//! Keeping the texts that a request without a date ends, from version 5. See [`crate::texts`].
 
 use layout::SqlView;
 
@@ -17,7 +17,7 @@ impl State {
 
     /// Makes a change, and keeps the texts of the views that it ends. If they find no room, nothing changes.
     pub(super) fn keeping_views(&mut self, change: impl FnOnce(&mut State) -> Decision) -> Decision {
-        if self.common.gate.floor < format::V4 {
+        if self.common.gate.floor < format::V5 {
             return change(self);
         }
         let mut changed = self.clone();
@@ -47,7 +47,7 @@ impl State {
         Ok(())
     }
 
-    /// Takes over what version 3 still has, which does not say whether its requests had dates.
+    /// Takes over what earlier versions still have, which do not say whether their requests had dates.
     pub(super) fn adopt_former_views(&mut self) {
         for (view, ended) in self.common.past.views() {
             self.texts.keep(&view.name, &text_of(view), ended);

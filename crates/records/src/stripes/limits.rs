@@ -38,7 +38,7 @@ fn symbols(summary: &Summary, columns: usize) -> u64 {
 }
 
 fn are_small(floor: Version, rows: u64, appends: u64) -> bool {
-    floor >= format::V4 && rows <= SMALL_APPEND_ROWS.saturating_mul(appends)
+    floor >= format::V5 && rows <= SMALL_APPEND_ROWS.saturating_mul(appends)
 }
 
 impl Settings {
@@ -106,7 +106,7 @@ impl Capacity {
 
 #[cfg(test)]
 mod tests {
-    use format::{V3, V4};
+    use format::{V4, V5};
 
     use super::*;
 
@@ -123,16 +123,16 @@ mod tests {
     }
 
     #[test]
-    fn small_appends_fill_large_stripes_once_version_4_is_final() {
+    fn small_appends_fill_large_stripes_once_version_5_is_final() {
         let traffic = |floor| appends(USUAL.rows, floor, 19, 65, 8);
         let errors = |floor| appends(USUAL.rows, floor, 11, 3, 2);
-        assert_eq!([V3, V4].map(traffic), [3847, 30_770]);
-        assert_eq!([V3, V4].map(errors), [4096, 32_768]);
+        assert_eq!([V4, V5].map(traffic), [3847, 30_770]);
+        assert_eq!([V4, V5].map(errors), [4096, 32_768]);
     }
 
     #[test]
     fn bulk_loads_and_long_strings_close_stripes_as_they_did() {
-        for floor in [V3, V4] {
+        for floor in [V4, V5] {
             assert_eq!(appends(USUAL.rows, floor, 19, 10_000, 1000), 25);
             assert_eq!(appends(USUAL.rows, floor, 512, 2000, 200), 10);
             assert_eq!(appends(USUAL.rows, floor, 3, 50, 128), 1024);
@@ -141,7 +141,7 @@ mod tests {
 
     #[test]
     fn an_operators_own_number_of_rows_holds_for_small_appends_too() {
-        assert_eq!([1000, 1_000_000].map(|rows| appends(rows, V4, 19, 50, 6)), [20, 20_000]);
+        assert_eq!([1000, 1_000_000].map(|rows| appends(rows, V5, 19, 50, 6)), [20, 20_000]);
     }
 
     #[test]
@@ -165,6 +165,6 @@ mod tests {
 
     #[test]
     fn a_wide_table_closes_by_its_symbols() {
-        assert_eq!([V3, V4].map(|floor| appends(USUAL.rows, floor, 512, 80, 8)), [256, 1280]);
+        assert_eq!([V4, V5].map(|floor| appends(USUAL.rows, floor, 512, 80, 8)), [256, 1280]);
     }
 }

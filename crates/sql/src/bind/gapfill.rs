@@ -21,7 +21,7 @@ use crate::algebra;
 use crate::syntax::{default_name, folded};
 use crate::typing::{NUMERIC, fold_all};
 
-const NAME: &str = "time_bucket_gapfill";
+pub(crate) const NAME: &str = "time_bucket_gapfill";
 
 /// A call as it was written, and the `time_bucket` that has taken its place.
 pub(super) struct Written {

@@ -7,7 +7,7 @@
 mod expr;
 mod frame;
 mod from;
-mod gapfill;
+pub(crate) mod gapfill;
 mod group;
 mod nodes;
 mod parameters;

@@ -93,9 +93,10 @@ fn rest_of_list(parser: &mut Parser, subject: Box<Expr>, negated: bool) -> Resul
     Ok(Expr::InList { expr: subject, list, negated })
 }
 
-/// Takes the likes of `<<= ANY (`, which the parser refuses. Gives the operator, and the one that joins its results.
-fn take_start_of_networks(parser: &mut Parser) -> Option<(BinaryOperator, BinaryOperator)> {
-    let [operator, word, open] = parser.peek_tokens_ref().map(|next| &next.token);
+/// Of the likes of `<<= ANY (`, which the parser refuses, the operator and the one that joins its results.
+pub(super) fn start_of_networks(
+    [operator, word, open]: [&Token; 3],
+) -> Option<(BinaryOperator, BinaryOperator)> {
     if *open != Token::LParen || !is_keyword(word, &[Keyword::ANY, Keyword::SOME, Keyword::ALL]) {
         return None;
     }
@@ -109,8 +110,12 @@ fn take_start_of_networks(parser: &mut Parser) -> Option<(BinaryOperator, Binary
         }
         _ => return None,
     };
-    (0..3).for_each(|_| parser.advance_token());
     Some((op, chain))
+}
+
+fn take_start_of_networks(parser: &mut Parser) -> Option<(BinaryOperator, BinaryOperator)> {
+    let start = start_of_networks(parser.peek_tokens_ref().map(|next| &next.token));
+    start.inspect(|_| (0..3).for_each(|_| parser.advance_token()))
 }
 
 /// What follows that, as one test for each element of the array.

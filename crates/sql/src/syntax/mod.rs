@@ -113,6 +113,16 @@ fn as_written(text: &str, parameters: &[crate::Parameter]) -> Result<AsWritten, 
     Ok(AsWritten { parsed, arrays, names_system })
 }
 
+/// Names something in a query's text that earlier versions cannot read.
+pub(crate) fn came_with_version_5(text: &str) -> Result<Option<&'static str>, SqlError> {
+    use crate::bind::gapfill::NAME;
+    let tokens = system::unqualify(tokenize(text)?);
+    Ok(tokens.array_windows().find_map(|three| match three.each_ref().map(|it| &it.token) {
+        [Token::Word(word), Token::LParen, _] if word.value.eq_ignore_ascii_case(NAME) => Some(NAME),
+        next => dialect::start_of_networks(next).map(|_| "a list of networks"),
+    }))
+}
+
 fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>, SqlError> {
     let text = text.trim_end();
     let _room = host::reserve(size::of_tokens(text))?;

@@ -58,7 +58,7 @@ pub const MOST_SCREENED_ROWS: usize = 1 << 24;
 pub struct Unread {
     /// None are of these.
     complete: Pools,
-    /// Only version 3 gave any.
+    /// Only versions before 5 gave any.
     weights: Option<Weights>,
 }
 

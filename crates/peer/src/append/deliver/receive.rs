@@ -33,7 +33,7 @@ impl Request for Put {
     }
 }
 
-/// The same from version 4, if receipts travel too.
+/// The same from version 5, if receipts travel too.
 #[derive(Serialize, Deserialize)]
 pub(in crate::append) struct PutWithReceipts(pub Vec<Piece>, pub Vec<Notice>);
 

@@ -202,7 +202,7 @@ fn feed(homes: usize, loads: impl Fn(Loads, &View) -> Loads) -> (usize, f64) {
     let script = Script::new(140, 140, Settings::default());
     let mut week = Week { churn: Churn::of(script, 1), appends: Vec::new() };
     let script = &mut week.churn.script;
-    script.state.common.gate = format::Gate::at(format::V4);
+    script.state.common.gate = format::Gate::at(format::V5);
     let first_counted = if homes > 10 { 192 } else { 54 };
     for time in (0..(first_counted + 96) * APPENDS_A_LOT).step_by(APPENDS_WHILE_IDLE as usize) {
         let (lot, view, idle_since) = (time / APPENDS_A_LOT, script.followed.clone(), script.state.snapshot);

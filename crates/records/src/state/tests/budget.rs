@@ -65,7 +65,7 @@ impl Script {
 
 #[test]
 fn stuck_moves_stay_within_the_cells_share_and_hold_up_no_other_group() {
-    for floor in [format::V3, format::V4] {
+    for floor in [format::V4, format::V5] {
         let mut script = fleet(64, 600, floor);
         let homes = script.homes();
         let lost = [homes[0].members[0], homes[1].members[1]];
@@ -96,7 +96,7 @@ fn stuck_moves_stay_within_the_cells_share_and_hold_up_no_other_group() {
 
 #[test]
 fn one_tables_lost_stripes_hold_up_no_later_stripes_of_another() {
-    let mut script = fleet(64, 600, format::V4);
+    let mut script = fleet(64, 600, format::V5);
     let last_lost = script.followed.all_stripes().map(|stripe| stripe.id).max().unwrap();
     let columns = ["a", "b"].map(|name| (name.to_owned(), Type::Int, true));
     let schema = Box::new(Schema::new(columns.to_vec(), None, Vec::new()).unwrap());
@@ -123,7 +123,7 @@ fn one_tables_lost_stripes_hold_up_no_later_stripes_of_another() {
 
 #[test]
 fn the_newest_stripes_of_the_group_with_the_fewest_fragments_go_first_in_one_command() {
-    let mut script = fleet(64, 100, format::V4);
+    let mut script = fleet(64, 100, format::V5);
     let homes = script.homes();
     let lost = [homes[0].members[0], homes[2].members[1], homes[2].members[2]];
     script.lose(&lost);
@@ -136,7 +136,7 @@ fn the_newest_stripes_of_the_group_with_the_fewest_fragments_go_first_in_one_com
 
 #[test]
 fn the_voters_begin_no_move_beyond_the_fleets_limit_whatever_is_proposed() {
-    let mut script = fleet(1, MOST_MOVING / 3 + 1000, format::V4);
+    let mut script = fleet(1, MOST_MOVING / 3 + 1000, format::V5);
     let (homes, view) = (script.homes(), script.followed.clone());
     for (home, next) in homes.iter().zip(homes.iter().cycle().skip(1)) {
         let stripes =
@@ -159,7 +159,7 @@ fn the_voters_begin_no_move_beyond_the_fleets_limit_whatever_is_proposed() {
 
 #[test]
 fn a_zone_is_out_once_most_of_it_is_down_but_shelters_no_member_of_a_group_with_four_down() {
-    let mut script = fleet(1, 1, format::V4);
+    let mut script = fleet(1, 1, format::V5);
     let mut down = |peers: &[PeerId]| {
         peers.iter().for_each(|&peer| _ = script.run(Command::SetUp { peer, up: false }));
         (script.followed.away_with_their_zones(), script.homes())

@@ -101,9 +101,19 @@ fn uncertain_rows_get_an_entry_of_their_own_from_version_4() {
 }
 
 #[test]
+fn at_version_4_the_second_of_two_copies_in_one_entry_is_told_of_no_pieces() {
+    let mut script = Script::at_version(format::V4);
+    let copies = [(); 2].map(|()| script.proposal(script.commit(script.home().id, 5, Some(1))));
+    let told = script.write(copies.into());
+    let first = Outcome::Committed { snapshot: script.state.snapshot, rows: 5, behind: None };
+    assert_eq!(told, [Some(first), Some(Outcome::CommittedAlongside { rows: 5, behind: None })]);
+    assert_eq!((script.append(script.home().id, 5, Some(1)), script.rows()), (first, 5));
+}
+
+#[test]
 fn of_two_copies_in_one_entry_only_the_first_is_told_that_its_pieces_count() {
     let mut script = Script::small(14);
-    script.state.common.gate.floor = format::V4;
+    script.state.common.gate.floor = format::V5;
     let copies = [(); 2].map(|()| script.proposal(script.commit(script.home().id, 5, Some(1))));
     let &crate::Commit { group, append, .. } = copies[0].command.as_commit().unwrap();
     let (told, snapshot) = (script.write(copies.into()), script.state.snapshot);

@@ -27,7 +27,7 @@ fn queries(texts: &Texts, wanted: &WantedTexts) -> Vec<String> {
 
 #[test]
 fn a_text_is_kept_once_and_a_purge_spares_what_has_ended_since() {
-    let mut script = Script::at_version_4();
+    let mut script = Script::at_version(format::V5);
     ["a", "b", "c"].into_iter().for_each(|query| _ = script.replace_view("v", query));
     let (seen, bytes) = (script.state.snapshot, script.state.texts.bytes());
     ["a", "b"].into_iter().for_each(|query| _ = script.replace_view("v", query));
@@ -42,17 +42,17 @@ fn a_text_is_kept_once_and_a_purge_spares_what_has_ended_since() {
 #[test]
 fn version_3_keeps_none_and_hands_over_its_former_views() {
     let mut script = Script::small(14);
-    script.state.common.gate = format::Gate::at(format::V3);
+    script.state.common.gate = format::Gate::at(format::V4);
     script.replace_view("v", "a");
     script.replace_view("v", "b");
     assert_eq!(script.state.texts, Texts::default());
-    script.finalize_version_4();
+    script.finalize(format::V5);
     assert_eq!(script.kept("v"), ["a"]);
 }
 
 #[test]
 fn at_the_limit_only_an_undated_end_of_a_new_text_is_refused_and_it_changes_nothing() {
-    let mut script = Script::at_version_4();
+    let mut script = Script::at_version(format::V5);
     ["a", "b", "a"].into_iter().for_each(|query| _ = script.replace_view("v", query));
     let long = Text::Rollup("x".repeat(1 << 20));
     (0..MOST_TEXT_BYTES >> 20)

@@ -6,14 +6,14 @@ use super::*;
 use crate::{AppendRequest, Behind, Cause, Purged, UpgradeStep};
 
 impl Script {
-    pub(super) fn finalize_version_4(&mut self) {
-        self.state.common.gate.active = format::V4;
-        assert_eq!(self.run(Command::Upgrade(UpgradeStep::Finalize(format::V4))), Outcome::Done);
+    pub(super) fn finalize(&mut self, version: format::Version) {
+        self.state.common.gate.active = version;
+        assert_eq!(self.run(Command::Upgrade(UpgradeStep::Finalize(version))), Outcome::Done);
     }
 
-    pub(super) fn at_version_4() -> Script {
+    pub(super) fn at_version(version: format::Version) -> Script {
         let mut script = Script::small(14);
-        script.finalize_version_4();
+        script.finalize(version);
         script
     }
 
@@ -29,7 +29,7 @@ impl Script {
 }
 
 fn of_a_dropped_table(latest: u64) -> Outcome {
-    Outcome::Refused(Refusal::SequenceOfDroppedTable { latest, note: Default::default() })
+    Outcome::Refused(Refusal::SequenceOfDroppedTable { latest })
 }
 
 fn is_committed(outcome: Outcome) -> bool {
@@ -38,7 +38,7 @@ fn is_committed(outcome: Outcome) -> bool {
 
 #[test]
 fn a_sequence_of_any_earlier_table_is_refused_for_good_unless_the_append_names_its_table() {
-    let mut script = Script::at_version_4();
+    let mut script = Script::at_version(format::V4);
     script.append_by_name(5, 1);
     script.remake();
     assert!(is_committed(script.run(script.commit(script.home().id, 1, Some(1)))));
@@ -56,19 +56,37 @@ fn a_sequence_of_any_earlier_table_is_refused_for_good_unless_the_append_names_i
 }
 
 #[test]
+fn a_dropped_tables_producer_keeps_its_note_only_from_version_5() {
+    let note = crate::Note::new("far").unwrap();
+    let noted = Outcome::Refused(Refusal::NoteOfDroppedTable { latest: 5, note });
+    for (floor, refusal) in [(format::V4, of_a_dropped_table(5)), (format::V5, noted)] {
+        let mut script = Script::at_version(floor);
+        let Command::Commit(commit) = script.commit(script.home().id, 1, Some(5)) else { unreachable!() };
+        let generation = Some(crate::Generation { number: 0, note });
+        let request = Some(AppendRequest { generation, ..AppendRequest::default() });
+        assert!(is_committed(script.run(Command::Commit(Commit { request, ..commit }))));
+        script.remake();
+        let (mut state, parts) = script.state.clone().split();
+        parts.for_each(|part| state.put_back(format::decode(&format::encode(&part)).unwrap(), None));
+        assert_eq!(state.former_producers, script.state.former_producers);
+        assert_eq!(script.append_by_name(5, 1), refusal);
+    }
+}
+
+#[test]
 fn the_notes_of_version_3_go_on_counting() {
     let mut script = Script::small(14);
     script.state.common.gate = format::Gate::at(format::V3);
     script.append_by_name(2, 1);
     script.remake();
     assert_eq!(script.state.clone().split().1.count(), 2, "a cell, and the dropped table's producers");
-    script.finalize_version_4();
+    script.finalize(format::V4);
     assert_eq!([1, 2, 2].map(|sequence| script.append_by_name(sequence, 1)), [of_a_dropped_table(2); 3]);
 }
 
 #[test]
 fn a_former_producer_takes_its_room_once_until_it_is_forgotten() {
-    let mut script = Script::at_version_4();
+    let mut script = Script::at_version(format::V4);
     script.append_by_name(1, 1);
     let (bytes, before_the_drop) = (script.state.producer_bytes(), script.state.snapshot);
     script.remake();
@@ -86,7 +104,7 @@ fn a_former_producer_takes_its_room_once_until_it_is_forgotten() {
 
 #[test]
 fn only_a_drop_with_a_date_may_age_out() {
-    let mut script = Script::at_version_4();
+    let mut script = Script::at_version(format::V4);
     let first = script.table;
     script.remake();
     script.run(Command::Discard { table: script.table, cascade: false });
@@ -99,7 +117,7 @@ fn only_a_drop_with_a_date_may_age_out() {
 
 #[test]
 fn a_producers_commit_is_refused_unless_its_count_holds_by_the_horizon() {
-    let mut script = Script::at_version_4();
+    let mut script = Script::at_version(format::V4);
     let (table, period) = (script.table, Duration::from_secs(1));
     script.run(Command::SetRetention { table, period: Some(period), restores: true });
     script.run(Command::Expire { table, period, horizon: 50, seen: Some(script.state.snapshot) });
