@@ -24,6 +24,7 @@ from golden_cluster import CAPTURE_NETWORK, FLOWS_PORT, PeersOnDisk, running_tot
 
 from cluster import Refused, eventually, program
 from listeners.datagrams import DOMAIN, INTERVAL, data, template
+from recovery.restoring import above_all, declare
 
 PEERS, ZONES = 34, 12
 FLAGS = ["--cell-size", 17, "--stripe-rows", 3000, "--expiry-seconds", 1, "--trash-seconds", 86400, "--loose-stripes", 4, "--threads", 1]
@@ -69,7 +70,7 @@ def events(seed: int, count: int) -> str:
 class Capture:
     def __init__(self, cluster: PeersOnDisk) -> None:
         self.cluster, self.seeds = cluster, itertools.count()
-        self.facts: dict[str, Any] = {"answers": [], "rollups": [], "retries": [], "tokens": [], "drafts": {}}
+        self.facts: dict[str, Any] = {"answers": [], "rollups": [], "retries": [], "tokens": [], "drafts": {}, "former_producers": []}
         self.questions: list[tuple[str, int]] = []
 
     def run(self, *statements: str) -> None:
@@ -190,8 +191,20 @@ class Capture:
         eventually(lambda: cluster.rows("SELECT count(*), max(sampling) FROM flows") == [[1, 10]], "the flow to be stored")
         self.facts["listener"] = {"peer": peer, "start": now}
 
+    def leave_producers(self, era: str) -> None:
+        """Two tables of instants lose a producer each. One is purged, and the other stays in the trash."""
+        for table, how in ((f"purged_{era}", "PURGE"), (f"remade_{era}", "")):
+            create = f"CREATE TABLE {table} (at TIMESTAMPTZ, n INT)"
+            sent = {"table": table, "producer": "former", "sequence": 5}
+            self.run(create)
+            eventually(lambda sent=sent: self.cluster.append(body="at,n\n2026-03-01 02:00:00+02,1\n", **sent), "a reply")
+            self.run(self.dated(f"DROP TABLE {table} {how}") if how else f"DROP TABLE {table}", create)
+            self.cluster.deliver(table, "at,n\n2026-03-01 02:00:00+03,2\n")
+            self.ask_later(f"SELECT min(at), sum(n) FROM {table}")
+            self.facts["former_producers"].append(sent)
+
     def live_through(self, era: str) -> None:
-        for step in (self.fill_the_trash, self.replace, self.fill, self.grant_and_produce, self.drop, self.expire):
+        for step in (self.fill_the_trash, self.replace, self.fill, self.grant_and_produce, self.drop, self.expire, self.leave_producers):
             print(era, step.__name__, file=sys.stderr)
             step(era)
             if era == "logged" and step in (self.fill, self.drop):
@@ -242,6 +255,14 @@ class Capture:
         """The snapshots' numbers leap."""
         running = self.cluster.healthy()
         self.cluster.kill(*running)
+        self.cluster.launch(*running)
+        self.settle()
+
+    def restore(self) -> None:
+        """The directories as they are pass for a backup, and so begin another incarnation."""
+        running, self.facts["restored_after"] = self.cluster.healthy(), above_all(self.cluster)
+        self.cluster.kill(*running)
+        declare(self.cluster, running, self.facts["restored_after"])
         self.cluster.launch(*running)
         self.settle()
 
@@ -316,6 +337,7 @@ def main(binary: Path, out: Path) -> None:
         capture.recover()
         capture.live_through("logged")
         capture.black_out()
+        capture.restore()
         capture.miss_a_member()
         capture.dismiss("remove")
         capture.listen()

@@ -2,7 +2,6 @@
 import contextlib
 import ctypes
 import json
-import os
 import re
 import shutil
 import socket
@@ -16,6 +15,7 @@ import pytest
 
 from cluster import Cluster, Refused, eventually, own_address
 from listeners.datagrams import DST, FLOW, SRC, Record, Set, message
+from versions.upgrading import BINARIES, NEEDS, NEWEST
 
 RELEASES = sorted(archive.parent for archive in Path(__file__).parent.glob("*/cluster.tar.xz"))
 # Where clusters are captured. No test listens there, so copies that run side by side cannot find each other.
@@ -25,15 +25,16 @@ STAMP = 24
 # It has no trash, volumes, zones, replaced tables or listeners' files, and its rollups round their quotients.
 FIRST_RELEASE = Path(__file__).parent / "f03f0682"
 SECOND_RELEASE, THIRD_RELEASE = Path(__file__).parent / "5a180357", Path(__file__).parent / "80fad5c5"
+FOURTH_RELEASE = Path(__file__).parent / "b1d9199f"
 # Their clusters are migrated to the newest version before they serve.
 MIGRATED = [FIRST_RELEASE, SECOND_RELEASE]
-PREVIOUS, NEWEST = 3, 4
+# The versions at which the others open.
+VERSIONS = {THIRD_RELEASE: 3, FOURTH_RELEASE: 4}
 # Each release's cluster as it opens, and after the steps of an upgrade if it needs those.
 STAGES = [pytest.param((release, steps), id="-".join([release.name, *steps[-1:]]))
           for release in RELEASES for steps in ([], ["activate", "finalize"]) if not steps or release not in MIGRATED]
 # As long as version 3 is not final, the binary of 80fad5c5 behaves as version 2.
-PREVIOUS_BINARY = os.environ.get("SHARDCOUNT_VERSION_3")
-needs_previous_binary = pytest.mark.skipif(not PREVIOUS_BINARY, reason="SHARDCOUNT_VERSION_3 must name the binary of 80fad5c5")
+PREVIOUS_BINARY, needs_previous_binary = BINARIES[3], NEEDS[3]
 FLOWS_PORT = 4739
 
 

@@ -1,6 +1,6 @@
 """This build, started on the directories of a released one that was killed at work, carries on where that stopped."""
 import pytest
-from golden_cluster import MIGRATED, NEWEST, PREVIOUS, STAGES, Golden, alike, tended, version_of
+from golden_cluster import MIGRATED, NEWEST, STAGES, VERSIONS, Golden, alike, tended, version_of
 
 from cluster import eventually, refused
 
@@ -10,7 +10,7 @@ def golden(request, binary, tmp_path_factory):
     release, steps = request.param
     with tended(Golden(binary, tmp_path_factory.mktemp("golden"), release)) as cluster:
         cluster.serve(*steps)
-        assert cluster.gate() == (NEWEST if steps or release in MIGRATED else PREVIOUS,) * 2
+        assert cluster.gate() == (NEWEST if steps or release in MIGRATED else VERSIONS[release],) * 2
         yield cluster
 
 
@@ -37,6 +37,11 @@ def test_a_retry_gets_its_first_reply_even_under_another_token(golden):
         assert refused(golden.append, **sent | {"sequence": sent["sequence"] - 1}).code == "stale_sequence"
         header, first, second, rest = sent["body"].split("\n", 3)
         assert refused(golden.append, **sent | {"body": f"{header}\n{second}\n{first}\n{rest}"}).code == "stale_sequence"
+
+
+def test_a_dropped_tables_last_append_stays_out_of_the_next(golden):
+    for sent in golden.facts.get("former_producers", []):
+        assert refused(golden.append, body="n\n1\n", **sent).code == "stale_sequence"
 
 
 def test_the_append_that_was_in_flight_is_stored_once(golden):

@@ -1,6 +1,6 @@
 """The clusters that earlier releases left are backups too."""
 import pytest
-from golden_cluster import RELEASES, THIRD_RELEASE, Golden, tended
+from golden_cluster import NEWEST, RELEASES, THIRD_RELEASE, Golden, tended
 
 from operator_tools import copy_out, put_back
 from recovery.restoring import declare, file_of, run_restore
@@ -12,12 +12,14 @@ COUNT, ROW = "SELECT count(*) FROM later", "a,b\n1,1\n"
 @pytest.mark.parametrize("release", RELEASES, ids=lambda release: release.name)
 def test_a_restore_of_its_copies_answers_as_it_did_and_goes_on_above_the_number(binary, tmp_path_factory, release):
     with tended(Golden(binary, tmp_path_factory.mktemp("golden"), release)) as golden:
-        assert any("too low" in run_restore(golden, file_of(golden, peer), 1).stderr for peer in golden.members)
+        too_low = golden.facts.get("restored_after", 0) + 1
+        assert any("too low" in run_restore(golden, file_of(golden, peer), too_low).stderr for peer in golden.members)
         golden.empty(*golden.members[:2])
         declare(golden, golden.members, AFTER)
         golden.launch(*golden.members)
         golden.await_serving()
         assert golden.answer("SELECT 1")["snapshot"] > AFTER
+        assert golden.gate() == (NEWEST, NEWEST)
         golden.check_answers()
         golden.check_last_appends()
 
@@ -38,5 +40,5 @@ def test_no_snapshot_just_after_copies_of_running_peers_at_floor_3_gets_a_second
         assert min(golden.deliver("later", ROW)["snapshot"] for _ in range(60)) > abandoned[-1]
         assert golden.answer(COUNT, snapshot=kept)["rows"] == [[1]]
         assert {golden.answer(COUNT, snapshot=it).get("error") for it in range(abandoned[0], abandoned[-1] + 1)} == {"unknown_snapshot"}
-        assert golden.gate() == (4, 4)
+        assert golden.gate() == (NEWEST, NEWEST)
         golden.check_answers()

@@ -3,7 +3,7 @@ import json
 import time
 
 import pytest
-from golden_cluster import NEWEST, SECOND_RELEASE, THIRD_RELEASE, Golden, running_total, tended
+from golden_cluster import FOURTH_RELEASE, NEWEST, SECOND_RELEASE, VERSIONS, Golden, running_total, tended
 
 from cluster import eventually
 from listeners.datagrams import data, template
@@ -11,7 +11,7 @@ from trash.trash_helpers import FAKETIME
 
 pytestmark = pytest.mark.skipif(not FAKETIME, reason="it needs libfaketime")
 STEPS = {"opened": [], "activated": ["activate"], "finalized": ["activate", "finalize"]}
-CASES = [(SECOND_RELEASE, "opened"), *((THIRD_RELEASE, stage) for stage in STEPS)]
+CASES = [(SECOND_RELEASE, "opened"), *((release, stage) for release in VERSIONS for stage in STEPS)]
 ERAS = ["checkpointed", "logged"]
 
 
@@ -61,7 +61,10 @@ def test_a_flow_needs_neither_its_template_nor_its_rate_again_and_its_total_coun
     eventually(lambda: golden.metric(peer, "listener_stored_total"), "the flows to be stored")
     is_active = golden.request("/v1/upgrade")["active"] >= 4
     rows = golden.answer("SELECT reported_bytes, bytes, sampling, count(*) FROM flows GROUP BY 1, 2, 3 ORDER BY 1")["rows"]
-    assert rows == [[70, 700 if is_active else None, 10, 1], [3000, None, 10, 1], [4000, None, 10, 1], [None, 10_000, 10, 1]]
+    if golden.release == FOURTH_RELEASE:
+        assert rows == [[70, 700, 10, 1], [1000, None, 10, 1], [3000, None, 10, 1], [4000, 40_000, 10, 1]]
+    else:
+        assert rows == [[70, 700 if is_active else None, 10, 1], [3000, None, 10, 1], [4000, None, 10, 1], [None, 10_000, 10, 1]]
     assert not list(golden.peers[peer]["dir"].glob("listeners/*.totals"))
 
 

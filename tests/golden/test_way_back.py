@@ -1,24 +1,23 @@
-"""Until `finalize`, the binary of 80fad5c5 can be put back on all that this one has written."""
+"""Until `finalize`, the binary of version 3 or 4 can be put back on all that this one has written."""
 import json
 import time
 
 import pytest
-from golden_cluster import PREVIOUS, PREVIOUS_BINARY, THIRD_RELEASE, Golden, needs_previous_binary, running_total, tended
+from golden_cluster import VERSIONS, Golden, running_total, tended
 
 from cluster import PATIENCE, eventually
 from listeners.datagrams import DOMAIN, INTERVAL, data, template
+from versions.upgrading import BINARIES, NEEDS
 
-pytestmark = needs_previous_binary
 
-
-@pytest.fixture
-def golden(binary, tmp_path_factory):
-    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), THIRD_RELEASE)) as cluster:
+@pytest.fixture(params=[pytest.param(release, marks=NEEDS[version], id=release.name) for release, version in VERSIONS.items()])
+def golden(request, binary, tmp_path_factory):
+    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), request.param)) as cluster:
         yield cluster
 
 
 def test_the_old_binary_reads_the_trash_the_listeners_files_and_the_log_after_a_revert(golden):
-    listener, start = golden.facts["listener"]["peer"], int(time.time())
+    listener, start, previous = golden.facts["listener"]["peer"], int(time.time()), VERSIONS[golden.release]
 
     def report(sequence, *templates):
         before = golden.metric(listener, "listener_stored_total")
@@ -35,14 +34,14 @@ def test_the_old_binary_reads_the_trash_the_listeners_files_and_the_log_after_a_
     # The rate in the release's files lapsed two hours after the capture.
     rate = {DOMAIN: 1, INTERVAL: 10}
     report(1, template(10, 256, rate, 1), data(256, rate), template(10, 400, running_total(start, 0)))
-    eventually(lambda: not golden.request("/v1/upgrade/revert", json.dumps({"version": PREVIOUS}))["unaware"], "all to revert")
+    eventually(lambda: not golden.request("/v1/upgrade/revert", json.dumps({"version": previous}))["unaware"], "all to revert")
     trash = golden.trash()
     golden.restarted[listener].terminate()
     golden.restarted[listener].wait(PATIENCE)
     golden.forget(listener)
 
-    golden.switch_to(PREVIOUS_BINARY)
-    assert golden.gate() == (PREVIOUS, PREVIOUS)
+    golden.switch_to(BINARIES[previous])
+    assert golden.gate() == (previous, previous)
     golden.check_answers()
     eventually(lambda: golden.trash() == trash, "the same trash")
     golden.answer("UNDROP TABLE gone")

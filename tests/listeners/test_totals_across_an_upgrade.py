@@ -1,7 +1,6 @@
 """Promise 223: what listeners of version 3 have counted is not counted again, while peers are upgraded one by one or go back."""
 import itertools
 import json
-import os
 import socket
 import time
 from pathlib import Path
@@ -12,8 +11,8 @@ from cluster import eventually
 from listeners.datagrams import SRC_PORT, flows
 from listeners.test_spool import OTHERS, await_written, restart_alone
 from listening import PEER, PORT, UNSAMPLED, Listener, documented
+from versions.upgrading import NEWEST, OLD_BINARY
 
-OLD_BINARY = os.environ.get("SHARDCOUNT_VERSION_3")
 START, TOTAL, REASON, EVENT, SENT = (152, 8), (85, 8), (136, 1), (233, 1), (231, 4)
 
 
@@ -50,7 +49,7 @@ def test_flows_that_run_across_it(start_cluster, binary):
         switch(OLD_BINARY, PEER)
         report(0, 4, 0)
         switch(binary, *range(14))
-        eventually(lambda: cluster.request("/v1/upgrade/activate", json.dumps({"version": 4})), "the activation")
+        eventually(lambda: cluster.request("/v1/upgrade/activate", json.dumps({"version": NEWEST})), "the activation")
         time.sleep(5)
         report(1, 5, 1000)
         switch(binary, PEER)
@@ -70,7 +69,7 @@ def test_a_later_flow_counts_though_its_listeners_run_never_learned_the_time(sta
         cluster.kill(peer)
         cluster.peers[peer]["argv"][0] = str(binary)
         cluster.restart(peer)
-    eventually(lambda: cluster.request("/v1/upgrade/activate", json.dumps({"version": 4})), "the activation")
+    eventually(lambda: cluster.request("/v1/upgrade/activate", json.dumps({"version": NEWEST})), "the activation")
 
     def end(port, start):
         listener.send(flows(10, {SRC_PORT: port, START: int(start * 1000), TOTAL: 3000, REASON: 3}, sequence=port, sent=int(time.time())))

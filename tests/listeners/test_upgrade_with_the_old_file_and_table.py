@@ -7,8 +7,9 @@ import pytest
 
 from cluster import Cluster, eventually
 from listeners.datagrams import FLOW, INTERVAL, SRC_PORT, flows
-from listeners.test_totals_across_an_upgrade import EVENT, OLD_BINARY, REASON, SENT, START, TOTAL
+from listeners.test_totals_across_an_upgrade import EVENT, REASON, SENT, START, TOTAL
 from listening import PEER, PORT, UNSAMPLED, Listener, await_empty_spool
+from versions.upgrading import NEWEST, OLD_BINARY
 
 pytestmark = pytest.mark.skipif(not OLD_BINARY, reason="SHARDCOUNT_VERSION_3 must name the binary of 80fad5c5")
 
@@ -61,7 +62,7 @@ def test_a_listener_that_has_missed_a_revert_counts_nothing_again(start_cluster,
     second = {"protocol": "netflow", "listen": f"{listener.host}:{PORT + 1}", "allow": ["127.0.0.1"], "default_sampling": UNSAMPLED, "table": listener.table}
     cluster.reconfigure(0, listeners=[second])
     switch(cluster, binary, *range(15))
-    step(cluster, "activate", 4)
+    step(cluster, "activate", NEWEST)
     time.sleep(5)
     cluster.kill(PEER)
     step(cluster, "revert", 3)
@@ -71,7 +72,7 @@ def test_a_listener_that_has_missed_a_revert_counts_nothing_again(start_cluster,
         exporter.sendto(flows(10, flow | {SENT: 1000, EVENT: 5}, sent=int(time.time())), (listener.host, PORT + 1))
     eventually(lambda: listener.rows("SELECT sum(bytes) FROM t") == [[1000]], "version 3 to count the flow so far")
     switch(cluster, binary, 0)
-    step(cluster, "activate", 4)
+    step(cluster, "activate", NEWEST)
     time.sleep(4)
     later = {SRC_PORT: 2, START: int(time.time() * 1000)}
     cluster.restart(PEER)

@@ -12,8 +12,8 @@ import pytest
 
 from cluster import Refused, eventually
 from recovery.lost_end import ask, keepers_of_receipts, logged_receipts, status
+from versions.upgrading import from_each_old_binary
 
-OLD_BINARY = os.environ.get("SHARDCOUNT_VERSION_3")
 BULK = 40_000
 
 
@@ -67,9 +67,9 @@ def test_four_frozen_keepers_and_a_blackout(start_cluster):
         go_on()
 
 
-@pytest.mark.skipif(not OLD_BINARY, reason="SHARDCOUNT_VERSION_3 must name the binary of 80fad5c5")
-def test_an_upgrade_logs_none_until_it_is_final(start_cluster, binary):
-    cluster = start_cluster(peers=15, binary=OLD_BINARY)
+@from_each_old_binary
+def test_an_upgrade_logs_none_until_it_is_final(start_cluster, binary, old_binary):
+    cluster = start_cluster(peers=15, binary=old_binary)
     cluster.binary = str(binary)
     with producers(cluster) as go_on:
         for peer in range(15):
@@ -80,7 +80,7 @@ def test_an_upgrade_logs_none_until_it_is_final(start_cluster, binary):
                 go_on()
         cluster.command("upgrade", "activate")
         go_on()
-        assert not keepers_of_receipts(cluster), "version 3 could not read such a log"
+        assert not keepers_of_receipts(cluster), "an earlier version could not read such a log"
         cluster.command("upgrade", "finalize")
         go_on()
         assert len(keepers_of_receipts(cluster)) >= 5

@@ -1,11 +1,11 @@
-"""Version 3 builds and pages its sets of values in another order than this one, and joins no bitmaps of an OR."""
+"""An earlier version builds and pages its sets of values in another order than this one, and joins no bitmaps of an OR."""
 import random
 from collections import defaultdict
 
 from cluster import Cluster
-from versions.upgrading import OLD_BINARY, needs_old_binary, upgrade
+from versions.upgrading import from_each_old_binary, upgrade
 
-pytestmark = needs_old_binary
+pytestmark = from_each_old_binary
 DRAW = random.Random(5)
 
 
@@ -34,8 +34,8 @@ def answers():
     }
 
 
-def test_answers_are_right_among_peers_of_both_versions(binary, tmp_path):
-    with Cluster(OLD_BINARY, tmp_path / "cluster", flags=["--grace-seconds", 3600]) as cluster:
+def test_answers_are_right_among_peers_of_both_versions(binary, old_binary, tmp_path):
+    with Cluster(old_binary, tmp_path / "cluster", flags=["--grace-seconds", 3600]) as cluster:
         cluster.ask("CREATE TABLE t (a BIGINT, s VARCHAR, c INT, FAMILY x (a), FAMILY y (s), FAMILY z (c))")
         cluster.deliver("t", "a,s,c\n" + "".join(f"{key},{text},{c}\n" for key, text, c in ROWS))
         # A task's holders are four or five slots apart, so these mix the versions both ways.

@@ -1,17 +1,17 @@
-"""A lost end that begins under version 3, whose binary `SHARDCOUNT_VERSION_3` names, and in which version 4 is finalized."""
+"""A lost end that begins under an earlier version, and in which the newest is finalized."""
 import json
 
 from cluster import CSV, Cluster, eventually
 from recovery.lost_end import PATIENT, LostEnd, ask
 from recovery.test_retry_across_a_new_column import leave_unanswered
 from recovery.test_uncertain_rows import census, restore_uncertain
-from versions.upgrading import OLD_BINARY, needs_old_binary, upgrade
+from versions.upgrading import NEWEST, from_each_old_binary, upgrade
 
-pytestmark = needs_old_binary
+pytestmark = from_each_old_binary
 
 
-def test_the_appends_of_both_versions_are_given_up_and_an_unanswered_one_is_kept_apart(binary, tmp_path):
-    with Cluster(OLD_BINARY, tmp_path / "cluster", flags=PATIENT) as cluster:
+def test_the_appends_of_both_versions_are_given_up_and_an_unanswered_one_is_kept_apart(binary, old_binary, tmp_path):
+    with Cluster(old_binary, tmp_path / "cluster", flags=PATIENT) as cluster:
         ask(cluster, "CREATE TABLE t (a INT, b INT)")
         cluster.deliver("t", "a,b\n0,0\n")
         upgrade(cluster, binary, range(14))
@@ -20,7 +20,7 @@ def test_the_appends_of_both_versions_are_given_up_and_an_unanswered_one_is_kept
         end = LostEnd(cluster)
         for a, step in (1, "activate"), (2, "finalize"):
             cluster.deliver("t", f"a,b\n{a},0\n")
-            eventually(lambda step=step: cluster.request(f"/v1/upgrade/{step}", json.dumps({"version": 4})), step)
+            eventually(lambda step=step: cluster.request(f"/v1/upgrade/{step}", json.dumps({"version": NEWEST})), step)
         for peer in range(14):
             eventually(lambda peer=peer: cluster.ask("SELECT count(*) FROM t", peer=peer), "each peer to catch up")
         leave_unanswered(cluster, end, "/v1/tables/t/rows", "a,b\n9,0\n", CSV)

@@ -1,10 +1,10 @@
-"""Relays and leads of version 3 and of this one go round each other's slow, frozen and dead peers."""
+"""Relays and leads of an earlier version and of this one go round each other's slow, frozen and dead peers."""
 import json
 
 from cluster import Cluster, eventually
-from versions.upgrading import OLD_BINARY, needs_old_binary, upgrade
+from versions.upgrading import NEWEST, from_each_old_binary, upgrade
 
-pytestmark = needs_old_binary
+pytestmark = from_each_old_binary
 ROWS = [(n % 997, n, n % 13) for n in range(120_000)]
 APPENDS = 10
 
@@ -30,8 +30,8 @@ def check_beside_stragglers(cluster):
     eventually(lambda: cluster.status()["catalog"]["complete"], "all voters")
 
 
-def test_answers_are_right_at_each_stage(binary, tmp_path):
-    with Cluster(OLD_BINARY, tmp_path / "cluster", flags=["--grace-seconds", 3600, "--stripe-rows", 100_000]) as cluster:
+def test_answers_are_right_at_each_stage(binary, old_binary, tmp_path):
+    with Cluster(old_binary, tmp_path / "cluster", flags=["--grace-seconds", 3600, "--stripe-rows", 100_000]) as cluster:
         cluster.ask("CREATE TABLE t (a INT, b INT, c INT, FAMILY x (a), FAMILY y (b), FAMILY z (c))")
         for _ in range(APPENDS):
             cluster.deliver("t", "a,b,c\n" + "".join(f"{a},{b},{c}\n" for a, b, c in ROWS))
@@ -44,5 +44,5 @@ def test_answers_are_right_at_each_stage(binary, tmp_path):
 
         upgrade(cluster, binary, range(1, 14, 2))
         for step in "activate", "finalize":
-            eventually(lambda step=step: cluster.request(f"/v1/upgrade/{step}", json.dumps({"version": 4})), step)
+            eventually(lambda step=step: cluster.request(f"/v1/upgrade/{step}", json.dumps({"version": NEWEST})), step)
             check_beside_stragglers(cluster)

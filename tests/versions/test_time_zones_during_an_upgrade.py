@@ -3,7 +3,7 @@ import json
 
 from analyst import log_in
 from cluster import Cluster, eventually, refused
-from versions.upgrading import OLD_BINARY, needs_old_binary, upgrade
+from versions.upgrading import NEWEST, OLD_BINARY, needs_old_binary, upgrade
 
 pytestmark = needs_old_binary
 DAYS = "SELECT ts::TIMESTAMPTZ::DATE AS day, count(*) AS n FROM t GROUP BY 1"
@@ -34,7 +34,7 @@ def test_old_peers_serve_a_local_day_and_what_they_stored_stays_in_utc(binary, t
 
         upgrade(cluster, binary, range(1, 14))
         for step in "activate", "finalize":
-            eventually(lambda step=step: cluster.request(f"/v1/upgrade/{step}", json.dumps({"version": 4})), step)
+            eventually(lambda step=step: cluster.request(f"/v1/upgrade/{step}", json.dumps({"version": NEWEST})), step)
         for sql in *waiting, LATEST:
             eventually(lambda sql=sql: in_tokyo(cluster, sql), "version 4")
         assert cluster.rows("SELECT * FROM days ORDER BY 1") == local_days
@@ -56,7 +56,7 @@ def test_an_insert_that_reads_its_zone_is_stored_once_whichever_version_gets_its
         insert("new_first", 0, 1)
         upgrade(cluster, binary, range(1, 14))
         for step in "activate", "finalize":
-            eventually(lambda step=step: cluster.request(f"/v1/upgrade/{step}", json.dumps({"version": 4})), step)
+            eventually(lambda step=step: cluster.request(f"/v1/upgrade/{step}", json.dumps({"version": NEWEST})), step)
         eventually(lambda: in_tokyo(cluster, "CREATE TABLE u (at TIMESTAMPTZ, n INT)"), "version 4")
         insert("old_first", 0)
         insert("new_first", 0)

@@ -1,12 +1,12 @@
-"""Version 3 screens a top-k's rows by other steps than this one. Either may lead a task whose holders have the other."""
+"""An earlier version screens a top-k's rows by other steps than this one. Either may lead a task whose holders have the other."""
 import json
 import random
 from collections import Counter
 
 from cluster import Cluster, eventually
-from versions.upgrading import OLD_BINARY, needs_old_binary, upgrade
+from versions.upgrading import NEWEST, from_each_old_binary, upgrade
 
-pytestmark = needs_old_binary
+pytestmark = from_each_old_binary
 DRAW = random.Random(56)
 # The last row wins by itself, so every task has to look for its key again.
 ROWS = [(int(60_000 ** DRAW.random()), int(2 ** (16 * DRAW.random()))) for _ in range(400_000)] + [(59_999, 2**40)]
@@ -31,13 +31,13 @@ def check(cluster):
     return answer["stats"]["network_bytes"]
 
 
-def test_answers_are_right_at_each_stage(binary, tmp_path):
-    with Cluster(OLD_BINARY, tmp_path / "cluster", flags=["--grace-seconds", 3600]) as cluster:
+def test_answers_are_right_at_each_stage(binary, old_binary, tmp_path):
+    with Cluster(old_binary, tmp_path / "cluster", flags=["--grace-seconds", 3600]) as cluster:
         cluster.ask("CREATE TABLE t (a BIGINT, near BIGINT, far BIGINT, c INT, FAMILY x (a, near), FAMILY y (far), FAMILY z (c))")
         cluster.deliver("t", "a,near,far,c\n" + "".join(f"{key},{value},{value},0\n" for key, value in ROWS))
         # A task's holders are four or five slots apart, so these mix the versions both ways.
         for peers in [0, 2, 3, 8, 11, 13], [1, 4, 5, 6, 7, 9, 10, 12]:
             upgrade(cluster, binary, peers)
             unscreened = check(cluster)
-        eventually(lambda: cluster.request("/v1/upgrade/activate", json.dumps({"version": 4})), "activate")
+        eventually(lambda: cluster.request("/v1/upgrade/activate", json.dumps({"version": NEWEST})), "activate")
         eventually(lambda: check(cluster) < unscreened, "screening")

@@ -8,8 +8,7 @@ from pathlib import Path
 import pytest
 
 from cluster import PATIENCE, eventually, refused
-
-NEWEST = 4
+from versions.upgrading import NEWEST
 
 
 def step(cluster, name, version, **options):

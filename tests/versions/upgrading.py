@@ -1,4 +1,4 @@
-"""For tests that begin with a running cluster of version 3, whose binary `SHARDCOUNT_VERSION_3` names."""
+"""For tests that begin with a running cluster of version 3 or 4, whose binaries `SHARDCOUNT_VERSION_3` and `_4` name."""
 import os
 from collections.abc import Iterable
 from pathlib import Path
@@ -7,8 +7,14 @@ import pytest
 
 from cluster import Cluster, eventually
 
-OLD_BINARY = os.environ.get("SHARDCOUNT_VERSION_3")
-needs_old_binary = pytest.mark.skipif(not OLD_BINARY, reason="SHARDCOUNT_VERSION_3 must name the binary of 80fad5c5")
+NEWEST = 5
+COMMITS = {3: "80fad5c5", 4: "b1d9199f"}
+BINARIES = {version: os.environ.get(f"SHARDCOUNT_VERSION_{version}") for version in COMMITS}
+NEEDS = {version: pytest.mark.skipif(not BINARIES[version], reason=f"SHARDCOUNT_VERSION_{version} must name the binary of {commit}")
+         for version, commit in COMMITS.items()}
+from_each_old_binary = pytest.mark.parametrize("old_binary", [pytest.param(BINARIES[it], marks=NEEDS[it], id=COMMITS[it]) for it in COMMITS])
+# For what only version 3 lacks.
+OLD_BINARY, needs_old_binary = BINARIES[3], NEEDS[3]
 
 
 def upgrade(cluster: Cluster, binary: Path, peers: Iterable[int]) -> None:

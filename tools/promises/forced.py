@@ -23,7 +23,7 @@ QUERIES = [
     "SELECT who, sum({x}) FROM {t} WHERE {w} GROUP BY 1 ORDER BY 2 DESC NULLS LAST, 1 LIMIT 5",
     "SELECT count(*), sum(bytes), max(ts) FROM {t} WHERE {w} AND who = 17",
 ]
-NEW = 4  # the version under test
+NEW = 5  # the version under test
 REPEATED = """cuts splits cells time-server drags storm storm-in-cells drain recover recover-a-column recover-in-cells nine five-wiped caps rot
     swapped-disks old-voters silent-voters read-errors write-errors storm-of-disks dead-disks reset-retention removed-peers twins
     recover-past-the-living slips given-up-rows given-up-rows-in-cells power recover-after-rollbacks recover-with-a-twin drains-and-deaths

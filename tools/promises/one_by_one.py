@@ -13,11 +13,20 @@ from audit.cluster import request
 from audit.history import field, outcome
 
 ONE_BY_ONE = "56 upgrades one by one"
-OLD = NEW - 1
-NEW_FILES = ("receipt*/*", "recovery/reported")
 SHAPES = Path(__file__).resolve().parents[2] / "crates/format/shapes"
-NEW_MESSAGES = [f'peer_calls_total{{request="{file.stem}"}}' for file in SHAPES.glob("draft/messages/*")
-                if not (SHAPES / "released/messages" / file.name).exists()]
+# By the version that brought them.
+FILES = {4: ["receipt*/*", "recovery/reported"], NEW: ["mirrors/*"]}
+MESSAGES = {4: ["catalog.is_being_restored", "peer.tell_receipts", "peer.vouch", "peer.write_receipt", "rebuild.add_tags", "rebuild.check_labels"],
+            NEW: [file.stem for file in SHAPES.glob("draft/messages/*") if not (SHAPES / "released/messages" / file.name).exists()]}
+
+
+def floor(n: Nemesis) -> int:
+    """The floor, which is the first binary's version until the upgrade is finalized."""
+    return int(field(n.settle("/v1/upgrade", None), "body", "floor"))
+
+
+def later_than(old: int, by_version: dict[int, list[str]]) -> list[str]:
+    return [name for version in range(old + 1, NEW + 1) for name in by_version[version]]
 
 
 def replace(n: Nemesis, peers: list[str], binary: str) -> None:
@@ -54,22 +63,23 @@ def take_step(n: Nemesis, step: str, version: int) -> None:
     n.run.require(ONE_BY_ONE, f"every peer to note the step {step}", all_have_noted)
 
 
-def new_messages_sent(n: Nemesis) -> list[str]:
+def new_messages_sent(n: Nemesis, old: int) -> list[str]:
     """While a peer with the later binary starts and the cluster serves. Some messages are sent only after a start."""
     n.kill(restarted := [min(peer for peer, binary in n.cluster.binaries.items() if binary != n.cluster.binary)])
-    before = {name: metric(n, name) for name in NEW_MESSAGES}
+    names = [f'peer_calls_total{{request="{name}"}}' for name in later_than(old, MESSAGES)]
+    before = {name: metric(n, name) for name in names}
     n.mend(restarted)
     n.must_serve()
-    return [name for name in NEW_MESSAGES if metric(n, name) - before[name]]
+    return [name for name in names if metric(n, name) - before[name]]
 
 
-def new_files(n: Nemesis) -> list[str]:
-    return [str(file) for pattern in NEW_FILES for file in n.cluster.home.glob(f"data/*/{pattern}")]
+def new_files(n: Nemesis, old: int) -> list[str]:
+    return [str(file) for pattern in later_than(old, FILES) for file in n.cluster.home.glob(f"data/*/{pattern}")]
 
 
 def expect_only_released_messages(n: Nemesis) -> None:
-    n.expect(ONE_BY_ONE, "the new messages that are sent", new_messages_sent(n), [])
-    n.expect(ONE_BY_ONE, "the files of a new format", new_files(n), [])
+    n.expect(ONE_BY_ONE, "the new messages that are sent", new_messages_sent(n, floor(n)), [])
+    n.expect(ONE_BY_ONE, "the files of a new format", new_files(n, floor(n)), [])
 
 
 def expect_refusal(n: Nemesis, step: str, version: int) -> None:
@@ -97,7 +107,7 @@ def expect_old_binary_to_change_nothing(n: Nemesis, why: str) -> None:
 @scenario(20, "--grace-seconds", 60, previous=True)
 def one_by_one(n: Nemesis) -> None:
     """Half of the peers get the later binary and go back, and then all get it. Activate, revert, back, activate, finalize. The leader dies at each step."""
-    old, new = n.cluster.binary, n.run.options["binary"]
+    old, new, before = n.cluster.binary, n.run.options["binary"], floor(n)
     n.rest(4, 6)
     n.quorum_and_rest()
     n.save_disks(copied := n.voters()[1:2])
@@ -114,17 +124,17 @@ def one_by_one(n: Nemesis) -> None:
     take_step(n, "activate", NEW)
     n.must_serve()
     expect_old_binary_to_change_nothing(n, f"has activated version {NEW}")
-    take_step(n, "revert", OLD)
+    take_step(n, "revert", before)
     replace(n, voters := n.voters()[:5], old)
     expect_only_released_messages(n)
     replace(n, voters, new)
 
     take_step(n, "activate", NEW)
     take_step(n, "finalize", NEW)
-    n.expect(ONE_BY_ONE, "the floor", field(n.settle("/v1/upgrade", None), "body", "floor"), NEW)
-    n.expect(ONE_BY_ONE, "a new message is sent", bool(new_messages_sent(n)), True)
-    n.expect(ONE_BY_ONE, "a file of a new format is written", bool(new_files(n)), True)
-    expect_refusal(n, "revert", OLD)
+    n.expect(ONE_BY_ONE, "the floor", floor(n), NEW)
+    n.expect(ONE_BY_ONE, "a new message is sent", bool(new_messages_sent(n, before)), True)
+    n.run.require(ONE_BY_ONE, "a file of a new format to be written", lambda: bool(new_files(n, before)))
+    expect_refusal(n, "revert", before)
     expect_old_binary_to_change_nothing(n, f"has finalized version {NEW}")
     for is_old_disk in (True, False):
         n.wipe(copied, old=is_old_disk)
@@ -139,9 +149,9 @@ def one_by_one_in_cells(n: Nemesis) -> None:
 
 
 @scenario(20, "--trash-seconds", DAY, previous=True)
-def keepsakes_of_version_3(n: Nemesis) -> None:
+def keepsakes_one_by_one(n: Nemesis) -> None:
     """What the previous release stored, its trash included, is read after the upgrade and the loss of four disks."""
-    keepsakes = Keepsakes(n, version=OLD)
+    keepsakes = Keepsakes(n, version=floor(n))
     n.quorum_and_rest()
     replace(n, n.some(len(n.everyone())), n.run.options["binary"])
     take_step(n, "activate", NEW)

@@ -26,7 +26,7 @@ from workload import PATIENCE, Administrator, Client
 
 REMOTE = "192.0.2.9"  # given to this run's own loopback device, as the address of another machine
 MARK = "markedvalue"
-NEWEST = 4  # A cluster takes no call from a peer whose hello lacks its active version.
+NEWEST = 5  # A cluster takes no call from a peer whose hello lacks its active version.
 HELLOS = [30, 130]  # a hello's version, and that of a restored peer's, which programs before version 4 must refuse
 REQUEST, REPLIES, REFUSALS = 0, (2, 3), range(5, 9)  # kinds of frame between peers
 # Two calls. The second is the one that a peer takes before its witnesses have spoken.

@@ -91,6 +91,12 @@ mod tests {
         format!("replayed:\n{}\nconverted:\n{}", around(&replayed), around(&converted))
     }
 
+    /// As a checkpoint has it. Some records are stored only in its parts.
+    fn in_parts(state: &State) -> Vec<u8> {
+        let (state, parts) = state.clone().split();
+        encode(&(state, Vec::from_iter(parts)))
+    }
+
     /// Applies a release's logs, given how to read its states, its proposals and its receipts.
     fn replay(
         logs: &[u8],
@@ -108,7 +114,7 @@ mod tests {
                 state.take_changes();
             }
             let after = read_state(after)?;
-            assert!(encode(&state) == encode(&after), "{RULE}\n{}", first_difference(&state, &after));
+            assert!(in_parts(&state) == in_parts(&after), "{RULE}\n{}", first_difference(&state, &after));
         }
         Ok(spans.len())
     }
@@ -140,6 +146,22 @@ mod tests {
         let spans = replay(
             include_bytes!("../../../../tests/golden/80fad5c5/catalog-logs.zst"),
             |state| decode(state),
+            |proposals| decode(proposals),
+            |receipts| decode(receipts),
+        );
+        assert_eq!(spans.unwrap(), 180);
+    }
+
+    #[test]
+    fn a_log_of_version_23_gives_its_old_receipts_and_state_up_to_a_floor_of_4() {
+        let whole = |bytes: &[u8]| {
+            let (mut state, parts): (State, Vec<crate::Part>) = decode(bytes)?;
+            parts.into_iter().for_each(|part| state.put_back(part, None));
+            Ok(state)
+        };
+        let spans = replay(
+            include_bytes!("../../../../tests/golden/b1d9199f/catalog-logs.zst"),
+            whole,
             |proposals| decode(proposals),
             |receipts| decode(receipts),
         );
