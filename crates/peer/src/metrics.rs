@@ -93,7 +93,8 @@ impl Peer {
             (
                 "catalog_lost_snapshot",
                 "Above 0 if commits up to this snapshot are known to be lost",
-                view.number_of(self.0.catalog.alarm().lost().unwrap_or_default()) as f64,
+                view.number_of(self.0.catalog.alarm().lost().or(view.alarmed_at()).unwrap_or_default())
+                    as f64,
             ),
             ("ready", "1 once it is in a cell and, if it is a voter, votes", self.is_ready().into()),
             ("statements_running", "Statements that it is the root of", self.0.running.count() as f64),
@@ -186,7 +187,11 @@ impl Status {
                 "Stripes that purging the trash would delete",
                 trash.iter().map(|it| it.stripes as usize).sum(),
             ),
-            ("trash_rows", "The rows of those stripes", trash.iter().map(|it| it.rows as usize).sum()),
+            (
+                "trash_rows",
+                "The most rows that purging the trash would delete",
+                trash.iter().map(|it| it.rows as usize).sum(),
+            ),
             (
                 "trash_entries_awaiting_purge",
                 "Those entries that only an administrator purges",

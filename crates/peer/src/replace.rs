@@ -5,10 +5,11 @@
 
 use std::sync::Arc;
 
-use catalog::{Command, Outcome, Refusal, draft_name, is_draft};
+use catalog::{Command, Outcome, Purged, Refusal, Trashed, draft_name, is_draft};
 use layout::{Snapshot, Table, TableId};
 use sql::Mistake;
 
+use crate::access::Asked;
 use crate::define::too_many_columns;
 use crate::{Error, Peer, Permit};
 
@@ -49,12 +50,32 @@ impl Peer {
     pub async fn begin_draft(&self, permit: Permit, name: &str) -> Result<(String, u64), Error> {
         let asked = self.begin_change(permit).await?;
         let table = self.lookup_table(name).await?;
+        let asked = self.set_draft_aside(asked, &table).await?;
         match self.change(asked, Command::BeginDraft { table: table.id }).await?.1 {
             Outcome::Table(draft) => Ok((draft_name(table.id), draft.0 + DRAFT_MARK)),
             Outcome::Refused(Refusal::TooMany) => Err(too_many_columns()),
             Outcome::Refused(Refusal::HasDependents) => Err(read_by_a_view(&table)),
             _ => Err(Error::Overtaken),
         }
+    }
+
+    /// Under a floor below 4, the catalog deletes the present draft when the next is begun. So that one is dropped first, even if
+    /// it has no rows yet. Gives the date for the next, which the catalog refuses if yet another has been begun since.
+    async fn set_draft_aside(&self, asked: Asked, table: &Table) -> Result<Asked, Error> {
+        let view = self.0.catalog.view_at(asked.at, None).await?;
+        let present = view.table(&draft_name(table.id)).filter(|_| view.gate().floor < format::V4);
+        let Some(draft) = present.map(|it| it.id) else { return Ok(asked) };
+        let drop = Command::DropTable { table: draft, cascade: false, to_trash: true };
+        let asked = match self.change(asked, drop).await? {
+            (_, Outcome::Refused(Refusal::HasDependents)) => return Err(read_by_a_view(table)),
+            (_, Outcome::Refused(_)) => return Err(Error::Overtaken),
+            (at, _) => Asked { at, ..asked },
+        };
+        if self.0.catalog.view_at(asked.at, None).await?.trashed(draft).is_some_and(Trashed::is_empty_lookup)
+        {
+            self.change(asked, Command::Purge { what: Purged::Table(draft), seen: asked.at }).await?;
+        }
+        Ok(asked)
     }
 
     /// Gives the first snapshot that has the draft's rows under the name, also if that was done before. If `rows` is

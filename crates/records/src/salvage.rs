@@ -189,6 +189,19 @@ impl Common {
         Phase::Searching { cause, is_confirmed }
     }
 
+    /// Whether the alarm is open, or a search that has yet to hear from every peer.
+    pub(crate) fn is_loss_unsettled(&self) -> bool {
+        self.phase().is_alarmed() || self.remainders().any(|left| !left.is_searched())
+    }
+
+    /// Whether somebody who has `seen` this snapshot may not know all that the open salvage finds, or cannot restore.
+    pub fn has_searched_since(&self, seen: Snapshot) -> bool {
+        let has_news = |salvage: &Salvage| {
+            salvage.since > seen || salvage.cells.values().any(|&(reported, _)| reported > seen)
+        };
+        self.is_loss_unsettled() || self.salvage.as_ref().is_some_and(has_news)
+    }
+
     /// What the open salvage has left, in each cell that has peers.
     pub fn remainders(&self) -> impl Iterator<Item = Remainder> {
         let cells = self.cells.iter().filter(|(_, peers)| !peers.is_empty());
@@ -201,6 +214,11 @@ impl Common {
 impl View {
     pub fn phase(&self) -> Phase {
         self.common.phase()
+    }
+
+    /// When the catalog heard of the alarm for lost commits, if that is open. Whoever raised it may have no vote, or be gone.
+    pub fn alarmed_at(&self) -> Option<Snapshot> {
+        self.salvage().filter(|_| self.phase().is_alarmed()).map(|salvage| salvage.since)
     }
 
     pub fn salvage(&self) -> Option<&Salvage> {

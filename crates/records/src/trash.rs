@@ -69,6 +69,16 @@ impl Trashed {
         matches!(self.cause, Cause::Dropped | Cause::GivenUp | Cause::Uncertain)
     }
 
+    /// Whether a search found its rows, which nobody has asked to be rid of.
+    pub fn is_found(&self) -> bool {
+        matches!(self.cause, Cause::GivenUp | Cause::Uncertain)
+    }
+
+    /// Whether it is a look-up table that never took a row.
+    pub fn is_empty_lookup(&self) -> bool {
+        self.table.schema.is_lookup() && self.lookup.is_none_or(|contents| contents.bytes == 0)
+    }
+
     /// About how much memory its definitions take on every peer. Labels have a budget of their own.
     pub(crate) fn bytes(&self) -> usize {
         let rollups: usize = self.rollups.iter().map(|rollup| rollup.definition.len()).sum();
@@ -96,6 +106,16 @@ impl Common {
 
     pub(crate) fn trashed(&self, id: TableId) -> Option<&Trashed> {
         self.trash.get(&id).filter(|it| it.cause != Cause::Purged)
+    }
+
+    /// What [`Purged::All`] stands for, if its sender had `seen` this snapshot. If it `spares_a_search`, that is neither the
+    /// rows that were found nor those that are still missing.
+    pub fn parts_of_trash(&self, seen: Snapshot, spares_a_search: bool) -> Vec<Purged> {
+        let tables = self.trash().filter(|it| it.at <= seen && !(spares_a_search && it.is_found()));
+        let tables = tables.map(|trashed| Purged::Table(trashed.table.id));
+        let expired = self.retentions.keys().copied().map(Purged::Expired);
+        let unsalvaged = (!spares_a_search).then_some(Purged::Unsalvaged);
+        Vec::from_iter(tables.chain(expired).chain(unsalvaged).chain([Purged::Texts]))
     }
 
     /// Adds to the age of all that was in the trash at the snapshot `since`.

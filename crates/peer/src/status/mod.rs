@@ -299,8 +299,6 @@ impl Peer {
         let serving = view.peers().filter(|peer| peer.up && !peer.draining);
         let has_enough_domains = BTreeSet::from_iter(serving.map(|peer| &peer.domain)).len() >= WIDTH;
         let spare = timeout(PATIENCE * 2, catalog.has_arbiters_to_spare(has_enough_domains));
-        // The peers whose receipts have raised the alarm need not be voters.
-        let alarmed_at = view.salvage().filter(|_| view.phase().is_alarmed()).map(|salvage| salvage.since);
         let texts = async { timeout(PATIENCE, self.text_status(fresh.as_ref()?)).await.ok()? };
         let (surveys, (mirrors, listeners), robust, spare, writable, lost, texts) =
             tokio::join!(surveys, self.progress(&view), robust, spare, writable, lost, texts);
@@ -391,7 +389,7 @@ impl Peer {
                 writable,
                 robust: complete && has_enough_domains,
                 complete,
-                lost_snapshot: lost.or(alarmed_at).map(|snapshot| view.number_of(snapshot)),
+                lost_snapshot: lost.or(view.alarmed_at()).map(|snapshot| view.number_of(snapshot)),
                 outgrown: surveys.iter().flat_map(|it| &it.outgrown).map(PeerId::to_string).collect(),
             },
         };

@@ -45,6 +45,9 @@ impl State {
         if asked < clock.held_at {
             return Err(Refusal::Overtaken);
         }
+        if self.common.phase().is_alarmed() {
+            self.note_settled_loss();
+        }
         self.change_common(CommonChange::Clock(Clock {
             lead: 0,
             has_jumped: false,

@@ -109,8 +109,8 @@ impl State {
                 .max(),
             Purged::Unsalvaged => Some(common.salvage.as_ref()?.since),
             Purged::Texts => None,
-            Purged::All => self
-                .parts_of_trash(self.snapshot)
+            Purged::All => common
+                .parts_of_trash(self.snapshot, false)
                 .into_iter()
                 .filter_map(|part| self.last_trashed(part))
                 .max(),

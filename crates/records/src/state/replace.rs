@@ -33,6 +33,7 @@ impl State {
         let schema = Schema::lookup(columns_of(table)).expect("they are a look-up table's columns");
         if let Some(earlier) = self.draft_of(id) {
             // This order has no date, and may be a late copy. So the rows wait in the trash, as after a plain drop.
+            // Under an earlier floor its proposer has put them there.
             let keeps_rows = self.common.gate.floor >= format::V4 && self.rows_of_lookup(earlier) > 0;
             self.drop_table(earlier, false, keeps_rows)?;
         }

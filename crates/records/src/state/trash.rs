@@ -7,9 +7,12 @@ use std::sync::Arc;
 
 use layout::{Snapshot, Table, TableId};
 
+use super::order::Subject;
 use super::{Decision, State};
 use crate::change::CommonChange;
 use crate::{Cause, Outcome, Purged, Refusal, Trashed};
+
+const SETTLED_LOSS: Subject = Subject::Trash(Purged::Unsalvaged);
 
 impl State {
     pub(super) fn drop_table(&mut self, id: TableId, cascade: bool, to_trash: bool) -> Decision {
@@ -116,15 +119,15 @@ impl State {
                 self.put_retention(id, retention)?;
             }
             Purged::Unsalvaged => {
-                let is_searched = self.common.remainders().all(|left| left.is_searched())
-                    && !self.common.phase().is_alarmed();
-                if self.common.salvage.is_some() && (is_searched || !self.spares_needed_rows()) {
+                let must_go_on = self.common.is_loss_unsettled() && self.spares_needed_rows();
+                if self.common.salvage.is_some() && !must_go_on {
+                    self.note_settled_loss();
                     self.free_unsalvaged();
                 }
             }
             Purged::Texts => self.texts.purge(seen),
             Purged::All => {
-                for part in self.parts_of_trash(seen) {
+                for part in self.common.parts_of_trash(seen, self.spares_a_search(seen)) {
                     self.purge(part, seen)?;
                 }
             }
@@ -132,12 +135,18 @@ impl State {
         Ok(Outcome::Done)
     }
 
-    /// What [`Purged::All`] stands for.
-    pub(super) fn parts_of_trash(&self, seen: Snapshot) -> Vec<Purged> {
-        let tables = self.common.trash().filter(|trashed| trashed.at <= seen);
-        let tables = tables.map(|trashed| Purged::Table(trashed.table.id));
-        let expired = self.common.retentions.keys().copied().map(Purged::Expired);
-        Vec::from_iter(tables.chain(expired).chain([Purged::Unsalvaged, Purged::Texts]))
+    /// Whether a search or the alarm has been open since the snapshot that a purge of everything names. Under an earlier floor
+    /// the purge's proposer looks to this.
+    fn spares_a_search(&self, seen: Snapshot) -> bool {
+        self.common.gate.floor >= format::V5
+            && (self.common.has_searched_since(seen) || self.touched.last(&SETTLED_LOSS) > seen)
+    }
+
+    /// For the end of the alarm or of a salvage, which leave no date in the records.
+    pub(super) fn note_settled_loss(&mut self) {
+        if self.common.gate.floor >= format::V5 {
+            self.touched.note(SETTLED_LOSS, self.snapshot);
+        }
     }
 
     /// What was decided before a recovery may rest on entries that are lost.

@@ -210,6 +210,43 @@ fn no_purge_takes_a_stripe_that_has_yet_to_be_searched() {
 }
 
 #[test]
+fn from_version_5_a_purge_of_everything_spares_a_search_that_was_open_at_its_date() {
+    for (floor, spared) in [(format::V4, vec![]), (format::V5, vec![60])] {
+        let mut script = Script::small(14);
+        script.recover();
+        script.state.common.gate.floor = floor;
+        script.run(script.salvage(appends(&[60])));
+        script.find_nothing(Remainder { silent_peers: 1, ..Remainder::default() });
+        let late = Command::Purge { what: Purged::All, seen: script.state.snapshot };
+        script.run(late.clone());
+        assert_eq!(script.rows_in_trash(), spared);
+
+        script.find_nothing(Remainder { unreadable_rows: 5, ..Remainder::default() });
+        script.run(late.clone());
+        assert_eq!(script.followed.salvage().is_some(), floor == format::V5);
+        script.purge_now(Purged::Unsalvaged);
+        script.run(late);
+        assert_eq!(script.rows_in_trash(), spared);
+        script.purge_now(Purged::All);
+        assert!(!script.followed.has_trash());
+    }
+}
+
+#[test]
+fn a_purge_that_was_sent_during_the_alarm_spares_its_rows_after_it_too() {
+    let mut script = Script::small(14);
+    script.state.common.gate.floor = format::V5;
+    script.run(Command::NoteForgotten);
+    script.run(script.salvage(appends(&[60])));
+    let late = Command::Purge { what: Purged::All, seen: script.state.snapshot };
+    for command in [late.clone(), Command::ResumeExpiry, late] {
+        assert_eq!((script.run(command), script.rows_in_trash()), (Outcome::Done, vec![60]));
+    }
+    script.purge_now(Purged::All);
+    assert!(!script.followed.has_trash());
+}
+
+#[test]
 fn a_tail_lasts_as_long_as_its_copy() {
     let (mut script, whole) = Script::with_a_cut_stripe();
     script.find_tail(&whole);
