@@ -19,6 +19,7 @@ PATIENCE = 90  # seconds for anything that must happen in the end; no test measu
 TRANSIENT = {"overloaded", "no_quorum", "timeout", "too_few_peers"}
 # By docs/http.md, only the first kind must name a snapshot, and only the second may be taken for late, below version 4.
 FINAL = r"(?is)\b(PURGE|RESUME\s+EXPIRY|SET\s*\(\s*retention)\b"
+RETENTION = r"(?is)\s*ALTER\s+TABLE\b[^;]*\bSET\s*\(\s*retention\b[^;]*\)\s*"
 UNDOES = r"(?is)\b(DROP\s+(TABLE|VIEW)|OR\s+REPLACE\s+VIEW|SET\s*\(\s*retention)\b(?!.*\bAS\s+OF\b)"
 
 
@@ -229,7 +230,13 @@ class Cluster:
         return self.ask_with(keys, **options)
 
     def ask_with(self, keys, **options):
-        """A change that is taken for a late one, or must name a snapshot, is sent once more, as its error says."""
+        """A change that is taken for a late one, or must name a snapshot, is sent once more, as its error says.
+
+        A retention is dated at once, as by the shell, since the rows that an undated one hides would wait for a purge.
+        """
+        if re.fullmatch(RETENTION, keys["sql"]) and not keys.keys() & {"once", "snapshot"}:
+            latest = self.request("/v1/sql", json.dumps(keys | {"sql": "SELECT 1"}), **options)["snapshot"]
+            keys = keys | {"sql": f"{keys['sql']} AS OF {latest}"}
         try:
             return self.request("/v1/sql", json.dumps(keys), **options)
         except Refused as error:

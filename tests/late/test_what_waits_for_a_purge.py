@@ -1,5 +1,6 @@
 """What a request without a date puts into the trash stays there until it is purged, and status says so."""
 import contextlib
+import json
 import os
 import time
 
@@ -7,7 +8,7 @@ import pytest
 
 from analyst import log_in
 from cluster import Refused, eventually
-from trash.trash_helpers import count, create, in_trash, keep
+from trash.trash_helpers import aged, count, create, in_trash, keep
 
 PERIOD = 2
 
@@ -15,6 +16,14 @@ PERIOD = 2
 @pytest.fixture
 def cluster(start_cluster):
     return start_cluster(flags=["--disk-mib", 72, "--trash-seconds", PERIOD, "--expiry-seconds", 1])
+
+
+def send_undated(cluster, sql):
+    eventually(lambda: cluster.request("/v1/sql", json.dumps({"sql": sql})), "an answer")
+
+
+def keep_undated(cluster, table, period):
+    send_undated(cluster, f"ALTER TABLE {table} SET (retention = '{period}')")
 
 
 def outlast_the_period(cluster):
@@ -43,20 +52,25 @@ def test_every_row_comes_back_after_any_number_of_plain_drops(cluster):
     assert cluster.status()["trash"] == []
 
 
-def test_a_retention_that_may_be_an_earlier_tables_hides_rows_and_deletes_none(cluster):
-    for table in "first", "t":
-        create(cluster, table, 9)
+def test_an_undated_retention_hides_rows_and_deletes_none(cluster):
+    """Bug 3007 was that of a name that never had a table."""
+    create(cluster, "t", 9)
     cluster.ask("DROP TABLE t PURGE")
-    create(cluster, "t", 9, 5, 0)
-    for table, period in ("t", "1 day"), ("t", "1 day"), ("t", "7 days"), ("first", "1 day"):
-        keep(cluster, table, period)
-    eventually(lambda: (count(cluster, "t"), count(cluster, "first")) == (2, 0), "the rows to expire")
-    eventually(lambda: not in_trash(cluster, "first"), "the first table of a name to free its room")
+    for table in "t", "new", "dated":
+        create(cluster, table, 9, 5, 0)
+    send_undated(cluster, "CREATE TABLE IF NOT EXISTS stored WITH (retention = '7 days') AS SELECT localtimestamp AS ts, 1 AS k, 1 AS v")
+    cluster.deliver("stored", aged(9, 5))
+    for table, period in ("t", "1 day"), ("t", "1 day"), ("t", "7 days"), ("new", "7 days"):
+        keep_undated(cluster, table, period)
+    keep(cluster, "dated", "7 days")
+    eventually(lambda: all(count(cluster, table) == 2 for table in ("t", "new", "stored", "dated")), "the rows to expire")
+    eventually(lambda: not in_trash(cluster, "dated"), "a dated retention to purge its rows")
     outlast_the_period(cluster)
-    assert [(entry["cause"], entry["awaits_purge"]) for entry in in_trash(cluster, "t")] == [("expired", True)]
-    assert "retention = '7 days'" in str(cluster.rows("SHOW CREATE TABLE t"))
-    keep(cluster, "t", "90 days")
-    assert count(cluster, "t") == 3
+    for table in "t", "new", "stored":
+        assert [(entry["cause"], entry["awaits_purge"]) for entry in in_trash(cluster, table)] == [("expired", True)]
+        assert "retention = '7 days'" in str(cluster.rows(f"SHOW CREATE TABLE {table}"))
+        keep_undated(cluster, table, "90 days")
+        assert count(cluster, table) == 3
 
 
 @pytest.mark.parametrize("order", ["ALTER TABLE t SET (retention = '1 day')", "PURGE EXPIRED FROM t"])
@@ -64,7 +78,7 @@ def test_a_dated_order_frees_its_room(cluster, order):
     create(cluster, "t")
     cluster.ask("DROP TABLE t PURGE")
     create(cluster, "t", 9)
-    keep(cluster, "t", "1 day")
+    keep_undated(cluster, "t", "1 day")
     eventually(lambda: in_trash(cluster, "t"), "the row to expire")
     cluster.command("sql", order)
     eventually(lambda: cluster.status()["stripes"]["total"] == 0, "the stripe to go")
@@ -83,12 +97,12 @@ def test_full_disks_purge_neither(cluster):
     create(cluster, "t", 1)
     cluster.ask("DROP TABLE t")
     create(cluster, "t")
-    keep(cluster, "t", "3 seconds")
+    keep_undated(cluster, "t", "3 seconds")
     create(cluster, "t", 0)
     eventually(lambda: count(cluster, "t") == 0, "time to pass")
     cluster.ask("CREATE TABLE filler (a VARCHAR, b VARCHAR)")
     eventually(is_full, "the disks to fill")
     time.sleep(5 * PERIOD)
     eventually(lambda: cluster.ask("UNDROP TABLE t AS before"), "the table to come back")
-    keep(cluster, "t", "1 day")
+    keep_undated(cluster, "t", "1 day")
     assert (count(cluster, "before"), count(cluster, "t")) == (1, 1)

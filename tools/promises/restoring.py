@@ -134,7 +134,7 @@ def slips(n: Nemesis) -> None:
             lose_disks_twice(n)
             undrop(n, TRASH, "UNDROP TABLE ledger", "ledger")
         else:
-            answer(n, TRASH, "ALTER TABLE ledger SET (retention = '7 days')")
+            answer(n, TRASH, f"ALTER TABLE ledger SET (retention = '7 days') AS OF {answer(n, TRASH, 'SELECT 1')['snapshot']}")
             n.run.require(judge.HORIZON, "rows to expire", lambda: answer(n, TRASH, "SELECT count(*) FROM ledger").get("retained_from"))
             ledger.append(old_rows_expire=True)
             lose_disks_twice(n)
@@ -155,7 +155,7 @@ def full_trash(n: Nemesis) -> None:
     for sequence in range(1, 13):
         ledger.append()
         n.settle(f"/v1/tables/dropped/rows?producer=clerk&sequence={sequence}", b"a,b\n1,2\n")
-    answer(n, TRASH, "ALTER TABLE ledger SET (retention = '7 days')")
+    answer(n, TRASH, f"ALTER TABLE ledger SET (retention = '7 days') AS OF {answer(n, TRASH, 'SELECT 1')['snapshot']}")
     n.run.require(judge.HORIZON, "rows to expire", lambda: answer(n, TRASH, "SELECT count(*) FROM ledger").get("retained_from"))
     answer(n, TRASH, "DROP TABLE IF EXISTS dropped")
     try:

@@ -289,7 +289,7 @@ def freed_room(n):
         n.status(lambda status: "failing" in str(status["rollups"]["abandoned"]), ABANDONED, "the rollup to be listed")
         n.expect(judge.UNTESTED, "whether they take room", (taken := largest() - before) > 1 << 20, True)
         n.kill(n.some(4))
-        sql(n, "ALTER TABLE expiring SET (retention = '2 days')")
+        sql(n, f"ALTER TABLE expiring SET (retention = '2 days') AS OF {snapshot(sql(n, 'SELECT 1'))}")
         sql(n, f"DROP TABLE IF EXISTS doomed AS OF {snapshot(sql(n, 'SELECT 1'))}")
         n.run.require(judge.HORIZON, "the rows to expire", lambda: field(sql(n, "SELECT count(*) FROM expiring"), "body", "rows") == [[0]])
         n.rest(5, 6)

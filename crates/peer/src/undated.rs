@@ -6,7 +6,7 @@
 //! - A dropped table stays in the trash until it is purged. So does a draft with rows that the next one ends.
 //! - The text of a view or a rollup that is dropped or replaced stays there too.
 //! - A purge needs a date, and so does a retention that would take the place of a longer one.
-//! - A table's first retention may have been meant for an earlier table of its name. It is then [`catalog::unconfirmed`].
+//! - A table's first retention is [`catalog::unconfirmed`], so the rows that it hides wait for a purge.
 //!
 //! The catalog keeps an undated append out of a later table: see `records::state::former_producers`.
 
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use catalog::{Command, Outcome, Undated, View};
 use layout::{Snapshot, Table};
-use sql::{Alteration, Statement, TrashOrder};
+use sql::{Alteration, Statement, Store, Target, TrashOrder};
 
 use crate::access::Asked;
 use crate::{Error, Peer};
@@ -27,7 +27,7 @@ fn period_to_set(view: &View, table: &Table, period: Duration) -> Option<Duratio
     let is_in_doubt = match view.retention(table.id) {
         Some(present) if present.period?.as_secs() > period.as_secs() => return None,
         Some(present) => present.is_unconfirmed(),
-        None => view.may_have_had_table(&table.name),
+        None => true,
     };
     Some(if is_in_doubt { catalog::unconfirmed(period) } else { period })
 }
@@ -72,6 +72,9 @@ impl Peer {
                 if let Some(table) = view.table(name).filter(|table| table.schema.time().is_some()) {
                     *period = period_to_set(view, table, *period).ok_or(needs_date(SHORTER))?;
                 }
+            }
+            Statement::Store(Store { target: Target::New { retention: Some(period), .. }, .. }) => {
+                *period = catalog::unconfirmed(*period);
             }
             _ => {}
         }

@@ -50,7 +50,7 @@ pub fn due_horizon(period: Duration, time: i64) -> i64 {
     time.saturating_sub(micros(period)).div_euclid(step(period)).saturating_mul(step(period))
 }
 
-/// The period, marked as one that may have been meant for another table. Its rows expire, but only an administrator purges them.
+/// The period, marked as one whose request may have been given up. Its rows expire, but only an administrator purges them.
 /// The released shape of [`Retention`] has no room for that mark but a nanosecond, which no statement can give and no horizon shows.
 pub fn unconfirmed(period: Duration) -> Duration {
     Duration::new(period.as_secs(), 1)

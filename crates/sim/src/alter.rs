@@ -3,9 +3,8 @@
 use futures::future::join;
 use layout::{MINUTE, Snapshot};
 use net::PeerId;
-use peer::{Error, Peer};
 
-use crate::clients::{PATIENCE, run_sql};
+use crate::clients::{PATIENCE, run_dated};
 use crate::table::{ADD_COLUMN, NAME, PACE, Question};
 use crate::world::{Millis, World};
 
@@ -24,14 +23,7 @@ impl World {
         };
         let change =
             minutes.map_or("RESET (retention)".into(), |it| format!("SET (retention = '{it} minutes')"));
-        let alter = |peer: Peer| async move {
-            let run =
-                |date| run_sql(peer.clone(), format!("ALTER TABLE {NAME} {change} {date}"), <_>::default());
-            match run(String::new()).await {
-                Err(Error::NeedsDate { latest, .. }) => run(format!("AS OF {latest}")).await,
-                reply => reply,
-            }
-        };
+        let alter = |peer| run_dated(peer, format!("ALTER TABLE {NAME} {change}"), self.dice.word());
         let Some(Ok(answer)) = self.request(self.any_peer(), PATIENCE, alter).await else { return false };
         if let Some(place) = restoration {
             self.history.borrow_mut().restorations[place] = answer.snapshot..=answer.snapshot;

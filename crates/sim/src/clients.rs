@@ -20,6 +20,12 @@ pub async fn run_sql(peer: Peer, sql: String, options: Options) -> Result<peer::
     peer.sql(peer.authorize(TOKEN).await?, &sql, options).await
 }
 
+/// With a ticket of this `id`, as the shell sends it.
+pub async fn run_dated(peer: Peer, sql: String, id: u64) -> Result<peer::Answer, Error> {
+    let after = run_sql(peer.clone(), "SELECT 1".into(), Options::default()).await?.snapshot;
+    run_sql(peer, sql, Options { once: Some(Ticket { id, after }), ..Options::default() }).await
+}
+
 /// What an administrator's order needs.
 pub async fn order_at(peer: &Peer) -> Result<peer::Permit, peer::Error> {
     peer.authorize(TOKEN).await
@@ -58,13 +64,7 @@ impl World {
 
     /// An earlier attempt may have done it, so a table that is not where it should be is no failure.
     pub async fn change(&self, sql: &str) -> Result<(), String> {
-        let change = |peer: Peer| {
-            let (sql, id) = (sql.to_owned(), self.dice.word());
-            async move {
-                let after = run_sql(peer.clone(), "SELECT 1".into(), Options::default()).await?.snapshot;
-                run_sql(peer, sql, Options { once: Some(Ticket { id, after }), ..Options::default() }).await
-            }
-        };
+        let change = |peer| run_dated(peer, sql.to_owned(), self.dice.word());
         let reply = self.insist(sql, change).await?.map(|answer| answer.snapshot);
         tracing::info!(sql, ?reply);
         match reply {

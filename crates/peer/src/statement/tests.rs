@@ -100,7 +100,9 @@ async fn a_query_waits_for_no_peer_once_its_rows_are_deleted() {
     }
     let expire = async {
         dealt.notified().await;
-        total(root, "ALTER TABLE logs SET (retention = '1 day')", <_>::default()).await
+        let view = root.0.catalog.view();
+        let date = view.number_of(view.snapshot());
+        total(root, &format!("ALTER TABLE logs SET (retention = '1 day') AS OF {date}"), <_>::default()).await
     };
     let unhedged = query::Options { no_hedges: true, ..<_>::default() };
     let (sum, _) = tokio::join!(total(root, "SELECT sum(b) FROM logs GROUP BY a % 3", unhedged), expire);

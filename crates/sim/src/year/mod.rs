@@ -59,9 +59,7 @@ fn is_spared(peer: PeerId) -> bool {
 impl World {
     async fn live(&self, until: Millis) -> Result<Vec<Sample>, String> {
         self.found().await?;
-        let alter = format!("ALTER TABLE {NAME} SET (retention = '{RETENTION_DAYS} days')");
-        self.eventually(&alter, async || self.execute(self.any_running(), &alter).await.then_some(()))
-            .await?;
+        self.change(&format!("ALTER TABLE {NAME} SET (retention = '{RETENTION_DAYS} days')")).await?;
         Ok(try_join3(self.feed(until), self.churn(until), self.sample_daily(until)).await?.2)
     }
 
