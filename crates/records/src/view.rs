@@ -221,6 +221,11 @@ impl View {
         self.holdings.folded.uncounted_rows(table)
     }
 
+    /// The most rows that some of the table's stripes may have, whose records add up to `counted`. Folding rounds those.
+    pub fn most_rows(&self, table: TableId, counted: u64) -> u64 {
+        self.holdings.folded.most_rows(table, counted)
+    }
+
     /// `None` only if it is gone, or too new for this view, or of another cell.
     pub fn stripe(&self, id: StripeId) -> Option<StripeRef<'_>> {
         self.holdings.stripe(id)

@@ -138,11 +138,12 @@ fn describe(status: &Value) {
     crate::upgrade::Versions::describe_if_unsettled(&status["versions"]);
     for entry in status["trash"].as_array().into_iter().flatten() {
         let [table, cause] = ["table", "cause"].map(|key| entry[key].as_str().unwrap_or_default());
+        let at_most = if cause == "expired" { "up to " } else { "" };
         let cause = cause.replace('_', " ").replace("uncertain", "kept apart as uncertain");
         let minutes = entry["age_seconds"].as_u64().unwrap_or(0) / 60;
         let kept = if entry["awaits_purge"] == true { ", kept until a PURGE" } else { "" };
         println!(
-            "trash     {} (id {}): {} rows, {cause} {minutes} minutes ago{kept}",
+            "trash     {} (id {}): {at_most}{} rows, {cause} {minutes} minutes ago{kept}",
             table.escape_debug(),
             entry["id"],
             entry["rows"]

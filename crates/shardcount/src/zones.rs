@@ -75,6 +75,9 @@ pub fn without_a_zone(status: &Value) -> u64 {
 pub fn why_needed(zone: &Value) -> Option<String> {
     match zone["too_large_in"].as_array().map_or(0, Vec::len) {
         _ if zone["can_be_lost"] == true => None,
+        0 if let Some(out @ 1..) = zone["out_elsewhere"].as_u64() => {
+            Some(format!("{out} peers elsewhere are away or full, or lack fragments; see to those first"))
+        }
         0 => Some(format!(
             "it has {} votes, {} arbiters, and up to {} members of a group; if those do not move away, add machines in other zones",
             zone["voters"], zone["arbiters"], zone["members"]

@@ -12,8 +12,9 @@ pub struct TrashEntry {
     pub table: String,
     pub id: u64,
     pub cause: &'static str,
-    /// Of expired rows, only the stripes that have no others count.
+    /// Those that a purge would free. One that also has rows which have not expired stays.
     pub stripes: u64,
+    /// A purge deletes no more. The catalog cannot tell how many of a stripe's rows have expired, so all count if any may have.
     pub rows: u64,
     /// Of expired rows, that of the oldest.
     pub age_seconds: u64,
@@ -36,13 +37,20 @@ impl Tally {
             add(cohort.table, cohort.tally.stripes as u64, cohort.tally.rows);
         }
         for (table, retention) in view.retentions() {
-            view.stripes_before(table, retention.horizon()).for_each(|it| add(table, 1, it.summary.rows));
-            if view.has_rows_between(table, retention.floor, retention.horizon()) {
-                add(table, 0, 0);
+            let horizon = retention.horizon();
+            view.stripes_before(table, horizon).for_each(|it| add(table, 1, it.summary.rows));
+            if retention.has_trash() {
+                let expired = view.stripes_within(table, Some((retention.floor, horizon - 1)));
+                expired.filter(|it| !it.lies_before(horizon)).for_each(|it| add(table, 0, it.summary.rows));
             }
         }
-        for (&table, (_, rows)) in tally.0.iter_mut().filter(|(table, _)| view.trashed(**table).is_some()) {
-            *rows = rows.saturating_add_signed(view.uncounted_rows(table));
+        for (&table, (_, rows)) in &mut tally.0 {
+            // What folding has rounded off is known only of a whole table that has lost no stripe.
+            let is_whole = view.trashed(table).is_some() && view.purged_before(table) == i64::MIN;
+            *rows = match is_whole {
+                true => rows.saturating_add_signed(view.uncounted_rows(table)),
+                false => view.most_rows(table, *rows),
+            };
         }
         tally
     }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use net::PeerId;
 
-use crate::{CellId, FailureZone, Group, Members, PeerInfo, View, WIDTH};
+use crate::{CellId, Group, Members, PeerInfo, View, WIDTH};
 
 /// How much more crowded some members are than the best group that their cell could form now. Machines count first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,8 +53,8 @@ impl View {
     }
 
     /// Whether the rest of `cell` can form a group that is not fragile.
-    pub fn takes_appends_without(&self, cell: CellId, zone: &FailureZone) -> bool {
-        let rest = || self.staying_in(cell).filter(|peer| peer.zone.as_ref() != Some(zone));
+    pub fn takes_appends_without(&self, cell: CellId, is_gone: impl Fn(&PeerInfo) -> bool) -> bool {
+        let rest = || self.staying_in(cell).filter(|peer| !is_gone(peer));
         if span_enough(self.staying_in(cell)) { span_enough(rest()) } else { rest().count() >= WIDTH }
     }
 

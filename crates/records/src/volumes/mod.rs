@@ -167,6 +167,11 @@ impl Folded {
         self.uncounted_rows.get(&table).copied().unwrap_or(0)
     }
 
+    /// The most rows that some of the table's stripes may have, whose records add up to `counted`.
+    pub fn most_rows(&self, table: TableId, counted: u64) -> u64 {
+        if self.uncounted_rows.contains_key(&table) { volume::most_rows(counted) } else { counted }
+    }
+
     /// The volume that the stripe is in, or would be put into.
     fn volume_for(&self, table: TableId, id: StripeId) -> Option<(StripeId, &Arc<Volume>)> {
         let (&(of, key), volume) = self.volumes.get_prev(&(table, id))?;

@@ -30,6 +30,11 @@ const WEIGHTS: Scale = Scale(3);
 /// Rounded to within a 32nd.
 const ROWS: Scale = Scale(5);
 
+/// No number of rows above this is rounded to `rounded`. That holds of sums too.
+pub(super) fn most_rows(rounded: u64) -> u64 {
+    rounded.saturating_add(rounded / 31)
+}
+
 /// What is kept of one stripe, beside what its pile says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) struct Row {
@@ -324,6 +329,7 @@ mod tests {
                 prop_assert_eq!(volume.rows().count(), rows.len());
                 for (place, (exact, row)) in rows.iter().zip(volume.rows()).enumerate() {
                     let (first, last) = (rows[0].first, rows[rows.len() - 1].last);
+                    prop_assert!(exact.rows <= most_rows(row.rows));
                     prop_assert_eq!(row, Row { time: row.time, first, last, ..exact.rounded() });
                     prop_assert_eq!(volume.rows_from(row.id).next(), Some(row));
                     prop_assert_eq!(volume.count_within(&(StripeId(0)..=row.id)), place + 1);
