@@ -40,7 +40,7 @@ class Fleet(contextlib.ExitStack):
         eventually(lambda: all(self.description(machine).exists() for machine in machines), "every cluster.json")
         descriptions = [json.loads(self.description(machine).read_text()) for machine in machines]
         cluster = Cluster(self.binary, self.directory)
-        cluster.token, cluster.peers = descriptions[-1]["token"], [peer for it in descriptions for peer in it["peers"]]
+        cluster.token, cluster.peers = self.secrets["SHARDCOUNT_TOKEN"], [peer for it in descriptions for peer in it["peers"]]
         return cluster
 
 
@@ -74,3 +74,8 @@ def test_machines_found_join_and_return_with_one_token_until_it_expires(binary, 
         assert fleet.hosts[20].poll() is None, "the one with a wrong token should still be asking"
         assert not any((tmp_path / machine / "config").exists() for machine in ("20", "21"))
         assert eventually(founder.status, "the status")["peers"]["total"] == (MACHINES + 1) * PEERS
+
+    # All were given the administrator's token (bug 3060).
+    token = fleet.secrets["SHARDCOUNT_TOKEN"].encode()
+    keepers = {str(file.relative_to(tmp_path)) for file in tmp_path.rglob("*") if file.is_file() and token in file.read_bytes()}
+    assert keepers == {"0/cluster.json", "0/config/root-token.json"}

@@ -55,6 +55,15 @@ impl Cluster {
         })
     }
 
+    /// Under `host`, only the founder's `cluster.json` has a token.
+    #[must_use]
+    pub fn or_token(mut self, token: Option<&str>) -> Cluster {
+        if let Some(token) = token.filter(|_| self.description.token.is_empty()) {
+            self.description.token = token.into();
+        }
+        self
+    }
+
     /// Runs `binary dev` on `dir`, and waits until the cluster takes requests.
     pub async fn start(binary: &Path, dir: &Path, peers: usize, flags: &[String]) -> Result<Cluster, Error> {
         let (file, log_path) = (dir.join("cluster.json"), dir.join("dev.log"));

@@ -47,7 +47,7 @@ pub fn token(args: TokenArgs) -> anyhow::Result<()> {
         match args.action {
             Action::Create { name, role } => {
                 let reply = client.post_once("/v1/tokens", &json!({"name": name, "role": role})).await?;
-                println!("{}", text(&reply["token"]));
+                crate::output::hand_over(&text(&reply["token"]))?;
             }
             Action::List => {
                 for token in client.get("/v1/tokens").await?["tokens"].as_array().into_iter().flatten() {

@@ -153,8 +153,7 @@ pub fn invite(args: InviteArgs) -> anyhow::Result<()> {
         files.iter().map(PeerFile::name).join(", "),
         args.machine
     );
-    println!("{PREFIX}@{}@{contacts}", secret.0);
-    Ok(())
+    crate::output::hand_over(&format!("{PREFIX}@{}@{contacts}", secret.0))
 }
 
 /// The peers that are up and staying, with the addresses at which other peers reach them.

@@ -5,6 +5,9 @@
 
 #![allow(clippy::disallowed_methods, reason = "commands, which no simulation replays")]
 
+#[macro_use]
+mod output;
+
 mod access;
 mod allocator;
 mod batches;
@@ -27,6 +30,7 @@ mod load;
 mod machine;
 mod queries;
 mod recover;
+mod reissue;
 mod restore;
 mod schema;
 mod shell;
@@ -36,7 +40,6 @@ mod supervisor;
 mod upgrade;
 mod zones;
 
-use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
@@ -75,6 +78,8 @@ enum Command {
     Recover(recover::Args),
     /// Declare that a stopped peer's directory was put back to a backup, as all the others' were
     Restore(restore::Args),
+    /// Make the files of peers again, if they were lost with their machines
+    Reissue(reissue::Args),
     /// Move the cluster to a new version, or back, while it runs
     Upgrade(upgrade::Args),
     /// See it work: start a cluster, load logs, ask, freeze 4 peers, and ask again
@@ -107,8 +112,8 @@ enum Command {
 
 fn main() -> ExitCode {
     let Err(error) = run(Cli::parse().command) else { return ExitCode::SUCCESS };
-    // An error may quote a stored value. And standard error may be closed, which is no reason to panic.
-    _ = writeln!(std::io::stderr(), "Error: {}", shell::render::printable_lines(&format!("{error:?}")));
+    // An error may quote a stored value.
+    eprintln!("Error: {}", shell::render::printable_lines(&format!("{error:?}")));
     ExitCode::FAILURE
 }
 
@@ -126,6 +131,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Remove(target) => drain::remove(target),
         Command::Recover(args) => recover::run(args),
         Command::Restore(args) => restore::run(args),
+        Command::Reissue(args) => reissue::run(args),
         Command::Upgrade(args) => upgrade::run(args),
         Command::ParquetToArrow => front::body::parquet::convert_stdin(),
         Command::Demo(args) => demo::run(args),

@@ -27,6 +27,11 @@ pub struct Args {
 }
 
 pub fn run(Args { config, after }: Args) -> anyhow::Result<()> {
+    ensure!(
+        config.exists(),
+        "there is no {}; if this peer's file is lost, make it again with `shardcount reissue`",
+        config.display()
+    );
     let file = PeerFile::read(&config)?;
     let (name, dir) = (file.name(), &file.dir);
     // The lock would not show a process whose directory has been replaced under it.

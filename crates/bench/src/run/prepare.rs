@@ -51,7 +51,7 @@ pub async fn cluster(
     progress: &Progress,
 ) -> Result<Cluster, Error> {
     if let Some(path) = &settings.cluster {
-        return Cluster::attach(&client::Description::file(path));
+        return Ok(Cluster::attach(&client::Description::file(path))?.or_token(settings.token.as_deref()));
     }
     let binary =
         settings.binary.clone().map_or_else(std::env::current_exe, Ok).at(Path::new("this binary"))?;

@@ -36,6 +36,10 @@ pub struct Settings {
     #[arg(long, value_name = "FILE", help_heading = "Cluster")]
     #[arg(conflicts_with_all = ["peers", "cell_size", "binary", "dir", "dev_flags"])]
     pub cluster: Option<PathBuf>,
+    /// An administrator's token, if that cluster.json has none
+    #[arg(long, env = "SHARDCOUNT_TOKEN", hide_env_values = true, help_heading = "Cluster")]
+    #[serde(skip)]
+    pub token: Option<String>,
     /// More flags for `dev`
     #[arg(last = true)]
     pub dev_flags: Vec<String>,

@@ -55,7 +55,7 @@ pub struct Args {
     domain: Option<String>,
     #[command(flatten)]
     zone: ZoneOfMachine,
-    /// The administrator's token, for cluster.json. The founding machine makes it the first one [default: a new one there]
+    /// The first administrator's token. Only the founding machine uses and keeps it [default: a new one]
     #[arg(long, env = "SHARDCOUNT_TOKEN", hide_env_values = true, value_parser = secret)]
     token: Option<String>,
     // Off by default, and only for tests: see `PeerFile::may_drag`, and journal/slow-peers.md.
@@ -90,7 +90,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         files.iter_mut().for_each(|file| file.may_drag = args.drag);
         args.zone.give_to(&mut files)?;
         let files = dir.tune(files, home, &args.tuning)?;
-        let token = args.token.clone().or_else(|| dir.root_token().ok()).unwrap_or_default();
+        // Every machine may be given the token, but only the one that has the authority anyway writes it down.
+        let given = args.token.clone().filter(|_| dir.has_authority());
+        let token = given.or_else(|| dir.root_token().ok()).unwrap_or_default();
         if let (false, true, Some(seed), Some(join_token)) =
             (supervisor.fresh, dir.has_authority(), args.seed, &args.join_token)
         {
