@@ -111,7 +111,7 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanizePercentage }} of appends are refused"}
       - alert: ShardcountRecordsDropped
-        expr: increase(shardcount_listener_dropped_total{reason=~"queue_full|damaged|socket_full|too_many_connections|too_many_exporters|refused|no_rate|no_end|no_column|wrapped"}[10m]) > 0
+        expr: increase(shardcount_listener_dropped_total{reason=~"queue_full|damaged|socket_full|too_many_connections|too_many_exporters|refused|no_rate|no_end|no_delta|ended_twice|no_column|wrapped"}[10m]) > 0
         labels: {severity: warning}
         annotations: {summary: "The {{ $labels.protocol }} listener of {{ $labels.instance }} drops records: {{ $labels.reason }}"}
       - alert: ShardcountListenerBehind

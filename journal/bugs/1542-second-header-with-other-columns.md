@@ -18,7 +18,7 @@ A true last row of only a date no longer counts as a row, so a row that looks li
 
 **The limit.** In a table of text, `site,from,to` under `site,src,dst` may be a second header or a true row. A line that fits is a row, unless most of its words are names of the table's columns. Load each part of such a file by itself.
 
-Two forms are the same case. A joined header in a table of text has the bytes of a row with a comma too many. And with `--bad-rows`, a header with an unknown name such as `95th` has those of a bad row such as `c,10ms,20%`. Both are set aside.
+Two forms are the same case. A joined header in a table of text has the bytes of a row with a comma too many. And with `--bad-rows`, a header of names such as `50%` has those of a bad row such as `c,10ms,20%`. Both are set aside. A header with a name such as `95th` [ends a load](3024-files-stored-with-other-values.md).
 
 **An attempt to refute it.** A tester found that a joined header of unknown names was outside this argument, and ended it ([1826](1826-joined-header-of-unknown-names.md)).
 For the rest, only the rows below could show a change of columns, and text of any kind fits a `VARCHAR`. Stopping at every bad row with a letter would leave `--bad-rows` little to do.

@@ -2,7 +2,7 @@
 //!
 //! Rows are summed, so each byte may count in one row only. A delta counts where it is reported. A running total counts in
 //! the record that ends its flow. A flow ends once, so nothing counts twice, whichever listener hears which report, and
-//! in whatever order. Only `wraps` looks at earlier reports. What a record said is stored beside, whether it counts or not.
+//! in whatever order. Only `wraps`, and NetFlow's `sequels`, look at earlier reports. What a record said is stored beside, whether it counts or not.
 
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +74,20 @@ impl Flow {
             }
         }
         Ok(())
+    }
+
+    /// For final totals of which so many bytes and packets have counted in earlier rows.
+    pub fn count_only_beyond(&mut self, earlier: [u64; 2], rate: Option<Rate>) -> Result<(), Loss> {
+        let Some(rate) = rate else { return Ok(()) };
+        for (count, earlier) in [&mut self.bytes, &mut self.packets].into_iter().zip(earlier) {
+            let earlier: i64 = rate.scale(earlier)?;
+            *count = count.map(|count| count - earlier);
+        }
+        Ok(())
+    }
+
+    pub fn leave_out_counts(&mut self, why: Loss) {
+        (self.bytes, self.packets, self.loss) = (None, None, Some(why));
     }
 
     pub fn reported_as(&self) -> Option<Meaning> {

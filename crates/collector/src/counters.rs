@@ -29,8 +29,12 @@ pub enum Loss {
     NoTemplate,
     /// A flow whose sampling rate is not known.
     NoRate,
-    /// A running total in a record that does not say whether its flow has ended.
+    /// A running total in a record that does not say whether its flow has ended, or whose flow is followed by another.
     NoEnd,
+    /// A total beside a delta of 0, from an exporter that has sent no other delta.
+    NoDelta,
+    /// A final total of a flow that has fallen idle before, and of which it is not known how much has been counted.
+    EndedTwice,
     /// The final total of a flow that an older version may have counted in part.
     BeforeUpgrade,
     /// A final total that has wrapped, or may have, an unknown number of times.
@@ -55,12 +59,14 @@ pub enum Loss {
     Damaged,
 }
 
-const LOSSES: [(Loss, &str); 17] = [
+const LOSSES: [(Loss, &str); 19] = [
     (Loss::NotAllowed, "not_allowed"),
     (Loss::Malformed, "malformed"),
     (Loss::NoTemplate, "no_template"),
     (Loss::NoRate, "no_rate"),
     (Loss::NoEnd, "no_end"),
+    (Loss::NoDelta, "no_delta"),
+    (Loss::EndedTwice, "ended_twice"),
     (Loss::BeforeUpgrade, "before_upgrade"),
     (Loss::Wrapped, "wrapped"),
     (Loss::TooManyTotals, "too_many_totals"),
@@ -86,6 +92,14 @@ impl Loss {
             Self::NoEnd => {
                 "running totals are stored without counts, because their records do not say when a flow ends; have the \
                  exporter send deltas or `flowEndReason`, or declare its `counts`"
+            }
+            Self::NoDelta => {
+                "totals are stored without counts, because they have a delta of 0 beside them; if the exporter fills no \
+                 deltas, declare its `counts` as \"totals\""
+            }
+            Self::EndedTwice => {
+                "flows that end again after an idle timeout are stored without counts, because their totals do not show \
+                 what is new; have the exporter send deltas, or declare its `counts`"
             }
             Self::BeforeUpgrade => {
                 "flows that may have begun before version 4 was activated are stored without their final totals, since \

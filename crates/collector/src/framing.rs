@@ -3,13 +3,17 @@
 //! The first message shows which of those two its sender uses. The other then ends a message only before a priority.
 //! A run of NULs is a hole in a file, and shows nothing.
 
-use std::io;
+use std::io::{self, Cursor};
+use std::time::Duration;
 
-use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt};
+use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader};
+use tokio::time::{Instant, timeout_at};
 
 const LONGEST_MESSAGE: u64 = 64 << 10;
 /// Enough for any length that is meant seriously.
 const LENGTH_BYTES: u64 = 9;
+/// How long a connection's first whole lines wait for the rest of their message, which they may not have.
+const WAIT_FOR_MORE: Duration = Duration::from_millis(400);
 
 #[derive(Debug, PartialEq)]
 pub enum Frame {
@@ -26,6 +30,47 @@ pub enum Framing {
     Lines,
     Nuls,
     Counted,
+}
+
+/// Takes as many first bytes off a stream as show whether its first message has several lines and ends at a NUL. They must be
+/// [`put_back`] before [`next`] reads it.
+pub async fn opening(stream: &mut (impl AsyncBufRead + Unpin)) -> (Vec<u8>, Framing) {
+    let (mut bytes, mut deadline, mut line) = (Vec::new(), None, 0);
+    while bytes.len() as u64 <= LONGEST_MESSAGE {
+        let arrived = if bytes.ends_with(b"\n") {
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + WAIT_FOR_MORE);
+            timeout_at(deadline, stream.fill_buf()).await.unwrap_or(Ok(&[]))
+        } else {
+            stream.fill_buf().await
+        };
+        // What came before an error is still read.
+        let arrived = arrived.unwrap_or_default();
+        let end = arrived.iter().position(|byte| matches!(byte, b'\n' | 0));
+        let (piece, after) = arrived.split_at(end.map_or(arrived.len(), |end| end + 1));
+        if piece.is_empty() || bytes.is_empty() && !may_start_with_priority(piece) {
+            break;
+        }
+        let (length, is_a_hole) = (piece.len(), after.first() == Some(&0));
+        bytes.extend(piece);
+        stream.consume(length);
+        if line > 0 && may_start_with_priority(&bytes[line..]) && bytes[line..].contains(&b'>') {
+            break;
+        }
+        match bytes.last() {
+            Some(0) if line > 0 && !is_a_hole => return (bytes, Framing::Nuls),
+            Some(0) => break,
+            Some(b'\n') => line = bytes.len(),
+            _ => {}
+        }
+    }
+    (bytes, Framing::Unknown)
+}
+
+/// The framing looks ahead in what is buffered, so the first bytes share a buffer with those that have come behind them.
+pub fn put_back<R: AsyncRead + Unpin>(mut first: Vec<u8>, mut stream: BufReader<R>) -> impl AsyncBufRead + Unpin {
+    first.extend(stream.buffer());
+    stream.consume(stream.buffer().len());
+    Cursor::new(first).chain(stream)
 }
 
 /// `None` at the end of the stream.
@@ -104,11 +149,11 @@ async fn line(
         let end = arrived.iter().position(|byte| matches!(byte, b'\n' | 0));
         let (piece, after) = arrived.split_at(end.map_or(arrived.len(), |end| end + 1));
         let (length, last, next) = (piece.len(), piece[piece.len() - 1], after.first().copied());
-        let goes_on_to_a_nul =
-            matches!(*framing, Framing::Unknown | Framing::Nuls) && goes_on_to_a_nul(after);
         let priority_follows = may_start_with_priority(after);
         too_long |= (bytes.len() + length) as u64 > LONGEST_MESSAGE;
         bytes.extend(if too_long { &[] } else { piece });
+        let is_open = *framing == Framing::Unknown || *framing == Framing::Nuls && !may_start_with_priority(&bytes);
+        let goes_on_to_a_nul = is_open && goes_on_to_a_nul(after);
         stream.consume(length);
         let ends = match (last, *framing) {
             (0, Framing::Lines) => next.is_none_or(|next| next == 0) || priority_follows,
@@ -150,8 +195,9 @@ mod tests {
     use super::*;
 
     async fn frames(text: &str, buffer: usize) -> Vec<Frame> {
-        let mut stream = tokio::io::BufReader::with_capacity(buffer, text.as_bytes());
-        let (mut framing, mut frames) = (Framing::default(), vec![]);
+        let mut stream = BufReader::with_capacity(buffer, text.as_bytes());
+        let (first, mut framing) = opening(&mut stream).await;
+        let (mut stream, mut frames) = (put_back(first, stream), vec![]);
         while let Some(frame) = next(&mut stream, &mut framing).await.unwrap() {
             frames.push(frame);
         }
@@ -186,7 +232,7 @@ mod tests {
     async fn a_message_may_hold_the_byte_with_which_its_sender_does_not_end_messages() {
         for (buffers, messages) in [
             (&[1, 7, 99][..], ["<1>a\0", "<2>two\n lines\0", "<3>c\n\0"]),
-            (&[99], ["<1>two\n lines\0", "<2>b\n", "<3>c\n"]),
+            (&[1, 7, 99], ["<1>two\n lines\0", "<2>b\n", "<3>c\n"]),
             (&[99], ["<1>a\0", "<2>b\n<reply>\n</reply>\0", "<3>c\0"]),
             (&[99], ["<1>a\n", "<2>b\0c\n", "<3>d\0"]),
         ] {

@@ -25,6 +25,13 @@ impl Rate {
         Self::new(1, packets.into())
     }
 
+    /// Of a sample of this sample.
+    pub fn then(self, next: Self) -> Option<Self> {
+        let [taken, of] = [(self.taken, next.taken), (self.of, next.of)].map(|(a, b)| u128::from(a) * u128::from(b));
+        let surplus = u64::BITS.saturating_sub(of.leading_zeros());
+        Self::new((taken >> surplus) as u64, (of >> surplus) as u64)
+    }
+
     /// Allows for the rounding of a rate that was sent as a probability.
     pub fn agrees_with(self, other: Self) -> bool {
         let [this, other] = [self, other].map(|rate| rate.of as f64 / rate.taken as f64);

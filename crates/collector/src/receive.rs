@@ -28,7 +28,7 @@ use tokio_util::sync::CancellationToken;
 use crate::counters::{Counters, Loss};
 use crate::dating::time_of;
 use crate::duplicates::Duplicates;
-use crate::framing::{self, Frame, Framing};
+use crate::framing::{self, Frame};
 use crate::parse::{Arrival, Exporters, Parser};
 use crate::queue::Queue;
 use crate::record::{Content, Record};
@@ -168,20 +168,10 @@ impl Receiver {
         let (reader, writer) = stream.split();
         let socket = SockRef::from(writer.as_ref());
         let (mut parser, mut reader) = (Parser::new(self.listener.protocol), BufReader::new(reader));
-        let mut framing = Framing::default();
         let read = async {
-            loop {
-                let mut next = pin!(framing::next(&mut reader, &mut framing));
-                let frame = match self.unless_stopped(LAST_WAIT_ON_A_CONNECTION, &mut next).await {
-                    Some(frame) => frame,
-                    None if self.is_overdue() => break,
-                    // The framing may hold a message, which it gives up at the end of the stream.
-                    None => {
-                        _ = socket.shutdown(Shutdown::Read);
-                        next.await
-                    }
-                };
-                let Ok(Some(frame)) = frame else { break };
+            let Some((first, mut framing)) = self.read_on(&socket, framing::opening(&mut reader)).await else { return };
+            let mut reader = framing::put_back(first, reader);
+            while let Some(Ok(Some(frame))) = self.read_on(&socket, framing::next(&mut reader, &mut framing)).await {
                 match frame {
                     // Some senders end a counted message with a newline or a NUL as well.
                     Frame::Whole(bytes) if matches!(bytes.trim_ascii(), [] | [0]) => {}
@@ -202,6 +192,19 @@ impl Receiver {
         tokio::select! {
             () = read => {}
             () = say_goodbye => {}
+        }
+    }
+
+    /// What comes `next` on a connection, unless the listener has been stopping for too long.
+    async fn read_on<T>(&self, socket: &SockRef<'_>, next: impl Future<Output = T>) -> Option<T> {
+        let mut next = pin!(next);
+        match self.unless_stopped(LAST_WAIT_ON_A_CONNECTION, &mut next).await {
+            // The framing may hold a message, which it gives up at the end of the stream.
+            None if !self.is_overdue() => {
+                _ = socket.shutdown(Shutdown::Read);
+                Some(next.await)
+            }
+            outcome => outcome,
         }
     }
 

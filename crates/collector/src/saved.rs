@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::counters::Seldom;
-use crate::parse::{Claim, Exporters};
+use crate::parse::{Claim, Exporters, Sequences};
 use crate::{Listener, StartError};
 
 const DIRECTORY: &str = "listeners";
@@ -28,6 +28,8 @@ pub const EXPORTERS: Kind<(u64, Exporters)> = Kind::first("exporters", 1);
 pub const CLAIMS: Kind<Vec<Claim>> = Kind::first("claims", 1);
 /// The third, which version 3 neither writes nor reads.
 pub const RESTARTS: Kind<Vec<Option<u64>>> = Kind::first("restarts", 1);
+/// The fourth, which version 4 neither writes nor reads.
+pub const SEQUENCES: Kind<Vec<Sequences>> = Kind::first("sequences", 1);
 /// So that what is still in use does not seem expired after a crash.
 const REFRESH_EVERY: Duration = Duration::from_secs(20 * 60);
 /// A switch's flash wears out, so the file is written at this rate on average, and at most so far ahead of that.
@@ -179,6 +181,7 @@ pub fn encode_exporters(exporters: &mut Exporters, wall_clock: u64) -> Vec<u8> {
     let mut bytes = first_record(EXPORTERS, &(wall_clock, &*exporters));
     bytes.extend(first_record(CLAIMS, &Vec::from_iter(exporters.claims())));
     bytes.extend(first_record(RESTARTS, &Vec::from_iter(exporters.restarts())));
+    bytes.extend(first_record(SEQUENCES, &Vec::from_iter(exporters.sequences())));
     bytes
 }
 
@@ -186,8 +189,10 @@ pub fn encode_exporters(exporters: &mut Exporters, wall_clock: u64) -> Vec<u8> {
 pub fn restore_the_rest(exporters: &mut Exporters, rest: &[u8]) -> Result<(), Undecodable> {
     let (claims, rest) = parse(CLAIMS, rest)?.unwrap_or_default();
     exporters.claims().zip(claims).for_each(|(claim, saved)| *claim = saved);
-    let (restarts, _) = parse(RESTARTS, rest)?.unwrap_or_default();
+    let (restarts, rest) = parse(RESTARTS, rest)?.unwrap_or_default();
     exporters.restarts().zip(restarts).for_each(|(restart, saved)| *restart = saved);
+    let (sequences, _) = parse(SEQUENCES, rest)?.unwrap_or_default();
+    exporters.sequences().zip(sequences).for_each(|(sequences, saved)| *sequences = saved);
     Ok(())
 }
 

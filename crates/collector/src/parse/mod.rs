@@ -12,7 +12,7 @@ mod tests;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-pub use self::netflow::{Claim, Exporters};
+pub use self::netflow::{Claim, Exporters, Sequences};
 pub use self::sequence::{Missed, Numbered};
 use crate::Protocol;
 use crate::config::Declared;

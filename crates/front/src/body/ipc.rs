@@ -26,7 +26,7 @@ use flatbuffers::VerifierOptions;
 use super::column::Value;
 use super::rows::{IGNORED, Rows};
 use super::text::{MICROS_A_DAY, Number};
-use super::{BodyError, Flaw, MAX_DECODED_BYTES, Place, Reading};
+use super::{BodyError, Flaw, FrameIndex, MAX_DECODED_BYTES, Place, Reading};
 
 /// Each dictionary delta copies the dictionary so far, so their cost is quadratic.
 const MAX_DELTA_BYTES: usize = 16 * MAX_DECODED_BYTES;
@@ -44,7 +44,10 @@ pub fn unreadable(reason: impl Display) -> BodyError {
 }
 
 pub fn decode(body: &Bytes, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
-    let Survey { given, rows, held_bytes } = survey(body)?;
+    let Survey { given, mut indexes, rows, held_bytes } = survey(body)?;
+    indexes.retain(|index| !reading.ignored.passes_over(&index.name, &reading.schema));
+    indexes.iter().try_for_each(|index| index.check(rows))?;
+    let names = || given.fields().iter().map(|it| it.name()).chain(indexes.iter().map(|it| &it.name));
     let mut rows = Rows::new(reading, rows, room.checked_sub(held_bytes).ok_or(BodyError::NeedsRoom)?);
     let mut sink = Sink { rows: &mut rows, column: 0, first_row: 1, text_bytes: 0 };
     let (mut rest, mut dictionaries, mut header) = (&body[..], HashMap::new(), None);
@@ -63,14 +66,14 @@ pub fn decode(body: &Bytes, reading: &Reading, room: usize) -> Result<RecordBatc
             let whole = (inflated <= buffers.len() + INFLATED_AT_ONCE).then(|| read(None)).transpose()?;
             let header = match &header {
                 Some(header) => header,
-                None => header
-                    .insert(sink.rows.header(given.fields().iter().map(|it| Ok(it.name())), Place::Schema)?),
+                None => header.insert(sink.rows.header(names().map(Ok), Place::Schema)?),
             };
             sink.rows.admit(count)?;
             for (place, &column) in header.given.iter().enumerate().filter(|it| *it.1 != IGNORED) {
-                let array = match &whole {
-                    Some(whole) => whole.column(place).clone(),
-                    None => read(Some(&[place]))?.column(0).clone(),
+                let array = match (place.checked_sub(given.fields().len()), &whole) {
+                    (Some(index), _) => Arc::new(indexes[index].values(sink.first_row - 1, count)),
+                    (None, Some(whole)) => whole.column(place).clone(),
+                    (None, None) => read(Some(&[place]))?.column(0).clone(),
                 };
                 sink.column = column;
                 sink.copy_in_parts(&array)?;
@@ -126,6 +129,7 @@ pub fn little_endian<R: Read>(mut input: R) -> Result<Chain<Cursor<Vec<u8>>, R>,
 
 struct Survey {
     given: SchemaRef,
+    indexes: Vec<FrameIndex>,
     rows: usize,
     /// The most that is in memory at once beside the body, after decompression: the dictionaries and one batch.
     held_bytes: usize,
@@ -160,8 +164,9 @@ fn survey(mut rest: &[u8]) -> Result<Survey, BodyError> {
     }
     let unchecked =
         |field: &Arc<Field>| Field::clone(field).with_data_type(without_string_views(field.data_type()));
-    let given: Vec<_> = ipc::convert::fb_to_schema(schema).fields().iter().map(unchecked).collect();
-    Ok(Survey { given: Arc::new(Schema::new(given)), rows, held_bytes: dictionaries + largest })
+    let schema = ipc::convert::fb_to_schema(schema);
+    let given = Arc::new(Schema::new(Vec::from_iter(schema.fields().iter().map(unchecked))));
+    Ok(Survey { given, indexes: FrameIndex::all_of(&schema), rows, held_bytes: dictionaries + largest })
 }
 
 /// The library would check each view's UTF-8, though millions may share one long string.

@@ -11,6 +11,7 @@ mod compression;
 pub(crate) mod copied;
 pub mod csv;
 mod dates;
+mod frame_index;
 mod ipc;
 mod json;
 pub mod json_array;
@@ -27,6 +28,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 pub use compression::Compression;
+pub use frame_index::FrameIndex;
 pub use ipc::little_endian;
 use layout::{MAX_ROWS, MAX_STRING_BYTES};
 pub use reading::{EmptyRows, Epoch, Ignored, Reading};
@@ -112,6 +114,8 @@ pub enum Flaw {
     QuotingUnsaid,
     #[error("this may be the empty string, since other values are written as \\N")]
     EmptyText,
+    #[error("this index of a data frame is kept as a range, which has another number of values than there are rows")]
+    IndexOfOtherRows,
     #[error("the column is given twice")]
     Repeated,
     #[error("Arrow's {0} cannot be stored")]
@@ -125,6 +129,7 @@ impl Flaw {
             Self::EmptyRow => {
                 "delete it, use `shardcount load`, or send a row of NULLs as `{}` in NDJSON or as Arrow"
             }
+            Self::IndexOfOtherRows => "call reset_index() before writing the frame, or ignore that name",
             Self::SecondHeader => "send each part by itself, or send such a row as NDJSON",
             Self::QuotingUnsaid | Self::EmptyText => {
                 "add `quoting=csv` for a spreadsheet's quotes, `quoting=backslash` for COPY's escapes, or `quoting=none`"

@@ -14,7 +14,6 @@ use std::time::Duration;
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
-use arrow::record_batch::RecordBatchReader;
 use bytes::Bytes;
 use nix::sys::resource::{Resource, setrlimit};
 use nix::sys::signal::{SigSet, Signal};
@@ -23,7 +22,7 @@ use parquet::arrow::arrow_reader::{
 };
 use parquet::basic::Type;
 use parquet::errors::ParquetError;
-use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData};
+use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, ParquetMetaDataReader};
 use parquet::file::reader::ChunkReader;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Command;
@@ -98,7 +97,8 @@ pub async fn to_arrow(file: Bytes) -> io::Result<Result<Bytes, BodyError>> {
 /// outside the years 1677 to 2262. Dictionaries are read as their values, since their keys may be too narrow for a batch
 /// that spans row groups.
 pub fn open<T: ChunkReader + 'static>(file: T) -> Result<ParquetRecordBatchReaderBuilder<T>, ParquetError> {
-    let mut metadata = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())?;
+    let mut metadata = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new())
+        .or_else(|error| without_row_groups(&file).ok_or(error))?;
     if is_several_files(&file, metadata.metadata())? {
         return Err(ParquetError::General("it is several files in one; send each by itself".into()));
     }
@@ -122,12 +122,32 @@ pub fn open<T: ChunkReader + 'static>(file: T) -> Result<ParquetRecordBatchReade
         DataType::Dictionary(_, values) => Field::clone(field).with_data_type(DataType::clone(values)),
         _ => Field::clone(field),
     };
-    let schema = Schema::new(metadata.schema().fields().iter().zip(stored).map(widened).collect::<Vec<_>>());
+    let fields = Vec::from_iter(metadata.schema().fields().iter().zip(stored).map(widened));
+    let schema = Schema::new_with_metadata(fields, metadata.schema().metadata().clone());
     if schema.fields() != metadata.schema().fields() {
         let options = ArrowReaderOptions::new().with_schema(Arc::new(schema));
         metadata = ArrowReaderMetadata::try_new(metadata.metadata().clone(), options)?;
     }
     Ok(ParquetRecordBatchReaderBuilder::new_with_metadata(file, metadata))
+}
+
+/// fastparquet names no kind of element in an empty list of row groups. Thrift needs none there, but the library asks for one.
+fn without_row_groups(file: &impl ChunkReader) -> Option<ArrowReaderMetadata> {
+    const NO_ROWS_AND_NO_GROUPS: [u8; 4] = [0x16, 0x00, 0x19, 0x00];
+    const OF_STRUCTS: u8 = 0x0c;
+    let mut whole = Vec::new();
+    file.get_read(footer_start(file).ok().filter(|&start| start == 4)?).ok()?.read_to_end(&mut whole).ok()?;
+    let footer = whole.strip_suffix(b"PAR1")?.len().checked_sub(4)?;
+    let list = memchr::memmem::find(&whole[..footer], &NO_ROWS_AND_NO_GROUPS)? + 3;
+    whole[list] = OF_STRUCTS;
+    let metadata = ParquetMetaDataReader::decode_metadata(&whole[..footer]).ok()?;
+    ArrowReaderMetadata::try_new(Arc::new(metadata), ArrowReaderOptions::new()).ok()
+}
+
+fn footer_start(file: &impl ChunkReader) -> Result<u64, ParquetError> {
+    let (tail, mut length) = (file.len().saturating_sub(8), [0; 4]);
+    file.get_read(tail)?.read_exact(&mut length)?;
+    Ok(tail.saturating_sub(u32::from_le_bytes(length).into()))
 }
 
 /// The library would read the first file by the last one's footer, which works if they are laid out alike. The end of
@@ -142,9 +162,7 @@ fn is_several_files(file: &impl ChunkReader, metadata: &ParquetMetaData) -> Resu
         start.saturating_add(length).max(index_end as u64)
     };
     let end = metadata.row_groups().iter().flat_map(|group| group.columns()).map(end_of).max().unwrap_or(0);
-    let mut footer_length = [0; 4];
-    file.get_read(file.len() - 8)?.read_exact(&mut footer_length)?;
-    let footer = (file.len() - 8).saturating_sub(u32::from_le_bytes(footer_length).into());
+    let footer = footer_start(file)?;
     let mut latest = 0;
     for byte in BufReader::new(file.get_read(end.min(footer))?.take(footer.saturating_sub(end))).bytes() {
         latest = latest << 8 | u64::from(byte?);
@@ -176,8 +194,10 @@ fn confine() -> io::Result<()> {
 fn convert() -> Result<(), ArrowError> {
     let mut file = Vec::new();
     io::stdin().read_to_end(&mut file)?;
-    let batches = open(Bytes::from(file))?.with_batch_size(BATCH_ROWS).build()?;
-    let mut writer = StreamWriter::try_new(Vec::new(), &batches.schema())?;
+    let file = open(Bytes::from(file))?;
+    // Only this schema has the metadata, in which a data frame's index may be.
+    let mut writer = StreamWriter::try_new(Vec::new(), file.schema())?;
+    let batches = file.with_batch_size(BATCH_ROWS).build()?;
     let (mut parts, mut length) = (Vec::new(), 0);
     for batch in batches {
         writer.write(&batch?)?;

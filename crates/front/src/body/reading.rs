@@ -104,6 +104,11 @@ impl Ignored {
     pub fn names(&self, name: &str) -> bool {
         self.names.iter().any(|ignored| ignored.eq_ignore_ascii_case(name))
     }
+
+    pub fn passes_over(&self, name: &str, table: &Schema) -> bool {
+        let is_column = || table.fields().iter().any(|column| column.name().eq_ignore_ascii_case(name));
+        self.names(name) || self.all_unknown && !is_column()
+    }
 }
 
 impl FromStr for Ignored {

@@ -92,6 +92,11 @@ pub fn timestamp(text: &str) -> Result<i64, Flaw> {
         .ok_or(Flaw::Expected("a timestamp such as 2027-01-04 09:15:00.250, or RFC 3339"))
 }
 
+/// Of a text that is a [`timestamp`].
+pub fn has_offset(time: &str) -> bool {
+    date(time).is_err() && timestamp(&format!("{time} +00:00")).is_err()
+}
+
 fn plain_timestamp(text: &[u8]) -> Option<i64> {
     let (date, time) = text.strip_suffix(b"Z").unwrap_or(text).split_at_checked(10)?;
     let &[b' ' | b'T', h1, h2, b':', m1, m2, b':', s1, s2, ref rest @ ..] = time else { return None };

@@ -22,6 +22,7 @@ use super::error::Refusal;
 use super::producers::checked_name;
 use super::{Bearer, Front};
 use crate::FREE_BYTES;
+use crate::body::csv::Quoting;
 use crate::body::{self, BodyError, Compression, Epoch, Flaw, Format, Ignored, Reading, parquet};
 use crate::connections::{Connection, Stage};
 use crate::intake::{Room, SMALL_BODY_BYTES};
@@ -32,6 +33,7 @@ const INLINE_BYTES: usize = 32 << 10;
 const GROWTH: usize = 5;
 /// A retry is read again without at most so many columns that its values do not fit.
 const MOST_MISFITS: usize = 8;
+const BETWEEN_TABS: &str = "text/tab-separated-values";
 
 /// A misspelt key would make retries unsafe without a word, so it is refused.
 #[derive(Deserialize)]
@@ -69,7 +71,8 @@ pub async fn append(
     let (recovered_at, generation) = (parameters.recovered_at, parameters.generation()?);
     let (epoch, ignored) =
         (parsed(&parameters.epoch)?, parsed::<Ignored>(&parameters.ignore)?.unwrap_or_default());
-    let quoting = parsed(&parameters.quoting)?.unwrap_or_default();
+    let unsaid = if media_type(&headers) == BETWEEN_TABS { Quoting::UnsaidForTabs } else { Quoting::Unsaid };
+    let quoting = parsed(&parameters.quoting)?.unwrap_or(unsaid);
     // The same bytes are other rows if they are read otherwise.
     let how_read = [&parameters.epoch, &parameters.ignore, &parameters.quoting]
         .into_iter()
@@ -137,6 +140,11 @@ pub async fn append(
     Ok(Json(reply))
 }
 
+fn media_type(headers: &HeaderMap) -> String {
+    let header = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
+    header.split(';').next().unwrap_or_default().trim().to_ascii_lowercase()
+}
+
 fn parsed<T: FromStr<Err = String>>(parameter: &Option<String>) -> Result<Option<T>, Refusal> {
     parameter.as_deref().map(str::parse).transpose().map_err(Refusal::bad_request)
 }
@@ -155,7 +163,7 @@ struct Append {
     format: Format,
     epoch: Option<Epoch>,
     ignored: Ignored,
-    quoting: body::csv::Quoting,
+    quoting: Quoting,
     bytes: Bytes,
     envelope: Envelope,
 }
@@ -329,9 +337,8 @@ impl Content {
     }
 
     fn by_type(headers: &HeaderMap) -> Result<Self, Refusal> {
-        let header = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
-        match header.split(';').next().unwrap_or_default().trim().to_ascii_lowercase().as_str() {
-            "text/csv" | "text/tab-separated-values" => Ok(Self::Direct(Format::Csv)),
+        match media_type(headers).as_str() {
+            "text/csv" | BETWEEN_TABS => Ok(Self::Direct(Format::Csv)),
             "application/x-ndjson" | "application/json" => Ok(Self::Direct(Format::Ndjson)),
             "application/vnd.apache.arrow.stream" => Ok(Self::Direct(Format::Arrow)),
             "application/vnd.apache.parquet" => Ok(Self::Parquet),

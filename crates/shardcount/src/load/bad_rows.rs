@@ -78,9 +78,9 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
                 rows.push((bytes.clone(), format!("{}, line {line}, {flaw}", chunk.file)));
             }
             (Err(BodyError::Value { column, flaw, .. }), [Record { line, bytes }]) => {
-                let may_be_a_header = flaw == Flaw::SecondHeader
-                    || chunk.layout.is_some()
-                        && part::may_be_a_header(&body, &chunk.reading(&rules.reading))?;
+                let is_like_one = |layout| part::may_be_a_header(&body, layout, &chunk.reading(&rules.reading));
+                let may_be_a_header =
+                    flaw == Flaw::SecondHeader || chunk.layout.as_ref().map_or(Ok(false), is_like_one)?;
                 ensure!(
                     rules.has_one_header || !may_be_a_header,
                     "bad_rows: {}, line {line}: {}; {EACH_PART}. If the file has no other header, add --one-header",

@@ -17,11 +17,12 @@ use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use arrow::record_batch::{RecordBatch, RecordBatchOptions, RecordBatchReader};
 use bytes::Bytes;
 use front::body::csv::{Layout, Quoting, Remarks, part};
-use front::body::{self, BodyError, Compression, Reading};
+use front::body::{self, BodyError, Compression, FrameIndex, Ignored, Reading};
 use indicatif::ProgressBar;
 
 use super::arrow_file::{self, ArrowFile};
 use super::arrow_stream::ArrowStream;
+use super::frame_index::{self, Batches};
 use super::lines::{self, record};
 use super::partition::{Constants, Partition};
 use super::spelling::Spelling;
@@ -57,11 +58,11 @@ impl Format {
     }
 }
 
-/// Whether a file is named as one with tabs between its fields.
-pub fn is_tsv(path: &Path) -> bool {
+/// Whether a file is named as one with commas between its fields.
+pub fn is_csv(path: &Path) -> bool {
     match path.extension().map(|it| it.to_ascii_lowercase()).as_deref().and_then(|it| it.to_str()) {
-        Some("gz" | "zst" | "zstd") => path.file_stem().is_some_and(|stem| is_tsv(stem.as_ref())),
-        extension => extension == Some("tsv"),
+        Some("gz" | "zst" | "zstd") => path.file_stem().is_some_and(|stem| is_csv(stem.as_ref())),
+        extension => extension == Some("csv"),
     }
 }
 
@@ -70,6 +71,7 @@ pub struct Input {
     pub path: PathBuf,
     pub format: Format,
     pub quoting: Quoting,
+    pub ignored: Ignored,
     pub partition: Partition,
 }
 
@@ -187,8 +189,8 @@ impl Chunk {
     /// Reads its own body, or one that has only some of its rows.
     pub fn decode(&self, body: &Bytes, reading: &Reading) -> Result<Decoded, BodyError> {
         let of_the_file = &self.reading(reading);
-        let (rows, remarks) = match self.spelling {
-            Some(spelling) => part::decode(body, of_the_file, spelling.settled)?,
+        let (rows, remarks) = match self.layout.as_ref().zip(self.spelling) {
+            Some((layout, spelling)) => part::decode(body, layout, of_the_file, spelling.settled)?,
             None => (body::decode(self.format, body, of_the_file)?, None),
         };
         let is_plain = remarks.is_none() && self.constants.is_empty();
@@ -268,7 +270,7 @@ pub type Sink<'a> = &'a mut dyn FnMut(Chunk) -> Result<()>;
 
 /// Gives `sink` the file's chunks in order, and moves `bar` on by the file's size.
 pub fn cut(
-    &Input { ref path, format, quoting, ref partition }: &Input,
+    &Input { ref path, format, quoting, ref ignored, ref partition }: &Input,
     table: Option<&Schema>,
     most_rows: usize,
     bar: &ProgressBar,
@@ -276,14 +278,25 @@ pub fn cut(
 ) -> Result<()> {
     let (name, piped) = (path.display().to_string(), path == Path::new("-"));
     let sink = &mut |chunk| sink(Chunk { partition: partition.clone(), ..chunk });
+    let indexes = |schema: &Schema| {
+        let mut all = FrameIndex::all_of(schema);
+        all.retain(|index| !table.is_some_and(|table| ignored.passes_over(&index.name, table)));
+        all
+    };
+    let arrow = |reader: Batches, sink: Sink| {
+        let indexes = indexes(&reader.schema());
+        batches(&name, frame_index::with_columns(reader, indexes, None)?, most_rows, sink)
+    };
     if format == Format::Parquet {
         ensure!(!piped, "Parquet cannot be read from a pipe");
         let file = File::open(path)?;
         let size = file.metadata()?.len();
         let reader = body::parquet::open(file).context("it is not a plain Parquet file")?;
-        let bytes_a_row = size as f64 / reader.metadata().file_metadata().num_rows() as f64;
-        let mut rows_shown = 0;
-        return batches(&name, reader.with_batch_size(ROWS_IN_A_STEP).build()?, most_rows, &mut |chunk| {
+        let (rows, indexes) = (reader.metadata().file_metadata().num_rows(), indexes(reader.schema()));
+        let (bytes_a_row, mut rows_shown) = (size as f64 / rows as f64, 0);
+        let reader = Box::new(reader.with_batch_size(ROWS_IN_A_STEP).build()?);
+        let reader = frame_index::with_columns(reader, indexes, Some(rows.try_into()?))?;
+        return batches(&name, reader, most_rows, &mut |chunk| {
             bar.inc(
                 ((chunk.skipped - std::mem::replace(&mut rows_shown, chunk.skipped)) as f64 * bytes_a_row)
                     as u64,
@@ -295,20 +308,20 @@ pub fn cut(
         && !piped
         && let Some(file) = ArrowFile::in_place(path, bar)?
     {
-        return batches(&name, file, most_rows, sink);
+        return arrow(Box::new(file), sink);
     }
     let input = if piped { File::from(io::stdin().as_fd().try_clone_to_owned()?) } else { File::open(path)? };
-    let is_file = input.metadata()?.is_file();
+    let file = input.metadata()?.is_file().then(|| input.try_clone()).transpose()?;
     let mut input = BufReader::with_capacity(BUFFER_BYTES, decompressed(input, bar)?);
     match format {
-        Format::Csv => return lines::csv(&name, input, is_file, (table, quoting), most_rows, sink),
+        Format::Csv => return lines::csv(&name, input, file.as_ref(), (table, quoting), most_rows, sink),
         Format::Ndjson => return lines::json(&name, input, most_rows, sink),
         Format::Arrow | Format::Parquet => {}
     }
     if input.fill_buf()?.starts_with(arrow_file::MAGIC) {
-        return batches(&name, ArrowFile::by_a_copy(input)?, most_rows, sink);
+        return arrow(Box::new(ArrowFile::by_a_copy(input)?), sink);
     }
-    batches(&name, ArrowStream::open(input)?, most_rows, sink)
+    arrow(Box::new(ArrowStream::open(input)?), sink)
 }
 
 /// Compression is known by the first bytes, so it is found in a pipe as well. Its checksum comes last, so the input is
@@ -339,7 +352,7 @@ pub fn temporary_copy(mut input: impl Read) -> Result<File> {
     copy.context("cannot copy it to a temporary file")
 }
 
-fn batches(name: &str, reader: impl RecordBatchReader, most_rows: usize, sink: Sink) -> Result<()> {
+fn batches(name: &str, reader: Batches, most_rows: usize, sink: Sink) -> Result<()> {
     // Without the file's metadata, which may count its rows: deleting a late row must leave the early chunks as they were.
     let schema = Schema::new(reader.schema().fields().clone());
     let start = || StreamWriter::try_new(Vec::new(), &schema);

@@ -1,14 +1,16 @@
 //! Cuts CSV and JSON between records. Each chunk of CSV begins with the file's header, and none has its title.
 
+use std::fs::File;
 use std::io::{BufRead, BufReader, Cursor, Read};
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use arrow::datatypes::Schema;
 use front::body::csv::{Layout, Quoting, SUMMARY, SUMMARY_NAMES, split_at_closing_quote};
 use front::body::json_array::{ArrayLines, is_array};
 use front::body::{self, BodyError, text};
 
 use super::cut::{Chunk, FULL_BODY, Sink};
+use super::writers;
 
 /// Without a limit, one stray quote would make the rest of a CSV file one record.
 const LONGEST_RECORD: usize = 32 << 20;
@@ -17,11 +19,11 @@ const LONGEST_TITLE: usize = 1 << 20;
 pub const WHICH_QUOTING: &str = "add `--quoting csv` for a spreadsheet's quotes, `--quoting backslash` for COPY's escapes, or `--quoting none`";
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
-/// `table` helps to find the header.
+/// `table` helps to find the header. `file` is what the input is read from, unless that is a pipe.
 pub fn csv(
     name: &str,
     mut input: impl BufRead,
-    is_file: bool,
+    file: Option<&File>,
     (table, quoting): (Option<&Schema>, Quoting),
     most_rows: usize,
     sink: Sink,
@@ -47,14 +49,14 @@ pub fn csv(
         })?;
     let mut input = Cursor::new(start).chain(input);
     (0..layout.title_lines).try_for_each(|_| input.skip_until(b'\n').map(drop))?;
-    cut(name, input, is_file, Some(&layout), most_rows, sink)
+    cut(name, input, file, Some(&layout), most_rows, sink)
 }
 
 pub fn json(name: &str, mut input: impl BufRead, most_rows: usize, sink: Sink) -> Result<()> {
     skip_byte_order_mark(&mut input)?;
     match is_array(input.fill_buf()?) {
-        true => cut(name, BufReader::new(ArrayLines::new(input)), false, None, most_rows, sink),
-        false => cut(name, input, false, None, most_rows, sink),
+        true => cut(name, BufReader::new(ArrayLines::new(input)), None, None, most_rows, sink),
+        false => cut(name, input, None, None, most_rows, sink),
     }
 }
 
@@ -68,7 +70,7 @@ fn skip_byte_order_mark(input: &mut impl BufRead) -> Result<()> {
 fn cut(
     name: &str,
     mut input: impl BufRead,
-    is_file: bool,
+    file: Option<&File>,
     csv: Option<&Layout>,
     most_rows: usize,
     sink: Sink,
@@ -78,13 +80,21 @@ fn cut(
     let header_lines = if csv.is_some() { record(&mut input, csv, &mut header)? } else { 0 };
     let (mut lines_read, mut open_quote) = (title_lines + header_lines, OpenQuote::default());
     let (mut held, mut held_bytes) = (Vec::new(), 0);
+    // What a file gains after a line without an end is the rest of that line.
+    let (mut has_ended, mut unfinished) = (header_lines > 0 && !header.ends_with(b"\n"), None);
     loop {
         let (mut body, mut rows, skipped) = (header.clone(), 0, lines_read - header_lines);
-        while rows < most_rows && body.len() < FULL_BODY {
+        while rows < most_rows && body.len() < FULL_BODY && !has_ended {
             let start = body.len();
             let lines =
                 record(&mut input, csv, &mut body).with_context(|| format!("line {}", lines_read + 1))?;
             if lines == 0 {
+                break;
+            }
+            has_ended = !body.ends_with(b"\n");
+            if has_ended && file.map_or(Ok(false), writers::may_grow)? {
+                body.truncate(start);
+                unfinished = Some(lines_read + 1);
                 break;
             }
             if let Some(layout) = csv.filter(|layout| layout.quoting == Quoting::Unsaid) {
@@ -95,7 +105,7 @@ fn cut(
         // A header without rows is checked too, since it may be rows that were taken for one.
         if rows > 0 || skipped == title_lines && header_lines > 0 {
             // A pipe is not waited for.
-            let goes_on = is_file && has_numbers(input.fill_buf()?, csv.map_or(b',', |it| it.separator));
+            let goes_on = file.is_some() && !has_ended && has_numbers(input.fill_buf()?, csv.map_or(b',', |it| it.separator));
             held_bytes += body.len();
             held.push(Chunk {
                 layout: csv.cloned(),
@@ -114,9 +124,15 @@ fn cut(
             held.drain(..).try_for_each(&mut *sink)?;
         }
         if rows == 0 {
-            return Ok(());
+            break;
         }
     }
+    if let Some(line) = unfinished {
+        bail!(
+            "line {line} has no end, and the file is still being written; resume the load once that line has its end, or the file is closed"
+        );
+    }
+    Ok(())
 }
 
 /// The line on which a value began with a quote that nothing has closed, in a file whose quoting is not known. That line is
@@ -159,7 +175,7 @@ fn has_numbers(lines: &[u8], separator: u8) -> bool {
 }
 
 /// Appends one record to `out`, and returns how many lines it had: none at the end of the input. nfdump's summary is one
-/// record, since its lines are known only together.
+/// record, since its lines are known only together. So are lines that a backslash may join, lest the second pass for a row.
 pub fn record(input: &mut impl BufRead, csv: Option<&Layout>, out: &mut Vec<u8>) -> Result<usize> {
     let (start, mut lines, mut quoted, mut is_summary) = (out.len(), 0, false, false);
     loop {
@@ -173,7 +189,7 @@ pub fn record(input: &mut impl BufRead, csv: Option<&Layout>, out: &mut Vec<u8>)
             2 => is_summary && line.starts_with(SUMMARY_NAMES.as_bytes()),
             _ => false,
         };
-        if !(quoted || is_summary) || read == 0 {
+        if !(quoted || is_summary || layout.quoting.may_go_on_after(line, layout.separator)) || read == 0 {
             return Ok(lines);
         }
     }
@@ -205,7 +221,7 @@ mod tests {
             chunks.push((String::from_utf8(chunk.body.into())?, chunk.skipped));
             Ok(())
         };
-        csv("f", "a,b\n1,x\n2,\"y\n\"\"z\"\n3,w".as_bytes(), true, (None, Quoting::Unsaid), 2, &mut sink)
+        csv("f", "a,b\n1,x\n2,\"y\n\"\"z\"\n3,w".as_bytes(), None, (None, Quoting::Unsaid), 2, &mut sink)
             .unwrap();
         let expected = [("a,b\n1,x\n2,\"y\n\"\"z\"\n", 0), ("a,b\n3,w", 3)];
         assert_eq!(chunks, expected.map(|(body, skipped)| (body.to_owned(), skipped)));

@@ -11,6 +11,7 @@ mod chunks;
 mod cut;
 mod digest;
 mod earlier;
+mod frame_index;
 mod infer;
 mod lines;
 mod partition;
@@ -18,13 +19,14 @@ mod progress;
 mod replace;
 mod send;
 mod spelling;
+mod writers;
 
 use std::path::PathBuf;
 
 use anyhow::{Context, anyhow, ensure};
 use client::{Client, Table};
 use front::body::csv::Quoting;
-use front::body::{EmptyRows, Reading};
+use front::body::{EmptyRows, Ignored, Reading};
 use indicatif::HumanCount;
 
 use crate::connect::Connect;
@@ -190,7 +192,8 @@ async fn open(
     name: &str,
 ) -> anyhow::Result<(Sender, Chunks)> {
     let epoch = args.epoch.as_deref().map(str::parse).transpose().map_err(anyhow::Error::msg)?;
-    let ignored = args.ignore.as_deref().map(str::parse).transpose().map_err(anyhow::Error::msg)?;
+    let ignored = args.ignore.as_deref().map(str::parse::<Ignored>).transpose().map_err(anyhow::Error::msg)?;
+    let ignored = ignored.unwrap_or_default();
     let quoting = args.quoting.unwrap_or_default();
     // A resumed load replaces that file.
     let bad_rows = args.bad_rows.as_ref().and_then(|path| path.canonicalize().ok());
@@ -206,8 +209,8 @@ async fn open(
         let format = args.format.or_else(|| Format::of(path));
         let format = format.with_context(|| format!("give the --format of {}", path.display()))?;
         let quoting =
-            args.quoting.unwrap_or(if cut::is_tsv(path) { Quoting::UnsaidForTabs } else { quoting });
-        Ok(Input { path: path.clone(), format, quoting, partition: Partition::of(path)? })
+            args.quoting.unwrap_or(if cut::is_csv(path) { quoting } else { Quoting::UnsaidForTabs });
+        Ok(Input { path: path.clone(), format, quoting, ignored: ignored.clone(), partition: Partition::of(path)? })
     });
     let files = files.collect::<anyhow::Result<Vec<_>>>()?;
     let (Table { id, columns, closed_times, recovered_at }, unchecked) =
@@ -216,7 +219,7 @@ async fn open(
     let reading = Reading {
         schema: check::schema(&columns)?,
         epoch,
-        ignored: ignored.unwrap_or_default(),
+        ignored,
         quoting,
         empty_rows: args.empty_rows(),
     };

@@ -19,11 +19,12 @@ pub struct Spelling {
 impl Spelling {
     /// As if the chunk were a whole file. `None` unless it is CSV.
     pub fn of(chunk: &Chunk, reading: &Reading) -> Option<Self> {
-        let before = Conventions::new(chunk.layout.as_ref()?.separator);
+        let layout = chunk.layout.as_ref()?;
+        let before = Conventions::new(layout.separator);
         // A header that does not fit is reported when the chunk is checked.
         Some(Self {
             before,
-            settled: part::conventions(&chunk.body, &chunk.reading(reading), chunk.goes_on).unwrap_or(before),
+            settled: part::conventions(&chunk.body, layout, &chunk.reading(reading), chunk.goes_on).unwrap_or(before),
         })
     }
 

@@ -8,9 +8,14 @@ use crate::config::{CountsAre, Declared, OutgoingAre};
 use crate::count::{Count, Counts, Meaning};
 
 /// Why a flow is gone: it fell idle, its end was seen, it was ended by force, or the exporter had no room for it.
-const LAST_REASONS: [u8; 4] = [1, 3, 4, 5];
+const LAST_REASONS: [u8; 4] = [IDLE_TIMEOUT, 3, 4, 5];
+pub const IDLE_TIMEOUT: u8 = 1;
+/// The active timeout.
+const OTHER_REASONS: [u8; 1] = [2];
 /// A firewall's events after which a connection is gone: it was deleted, or denied.
 const LAST_EVENTS: [u8; 2] = [2, 3];
+/// It was created, raised an alert, or was updated.
+const OTHER_EVENTS: [u8; 3] = [1, 4, 5];
 /// Of `biflowDirection` (RFC 5103, 6.3).
 const DESTINATION_BEGAN: u8 = 2;
 
@@ -54,8 +59,13 @@ impl Tally {
     /// `back` has the record's fields of the way back.
     pub fn of(fields: &Fields, back: &Fields, declared: Declared) -> Self {
         let code = |name| fields.number(&[name]).filter(|&code: &u8| code != 0);
-        let is_gone = code(Field::FirewallEvent).map(|event| LAST_EVENTS.contains(&event));
-        let has_ended = is_gone.or(code(Field::FlowEndReason).map(|reason| LAST_REASONS.contains(&reason)));
+        // A code that no standard has says nothing.
+        let is_last = |name, last: &[u8], others: &[u8]| {
+            code(name).filter(|it| last.contains(it) || others.contains(it)).map(|it| last.contains(&it))
+        };
+        let has_ended = is_last(Field::FirewallEvent, &LAST_EVENTS, &OTHER_EVENTS)
+            .or_else(|| is_last(Field::FlowEndReason, &LAST_REASONS, &OTHER_REASONS));
+        let is_gone = code(Field::FirewallEvent).map(|_| has_ended == Some(true));
         let total = if has_ended == Some(true) { Meaning::Final } else { Meaning::Total };
         let read = |fields: &Fields, counters: [Counter; 2]| {
             counters.map(|counter| count(fields, counter, declared.counts, total))

@@ -35,11 +35,22 @@ impl Fields<'_> {
         number.try_into().ok()
     }
 
-    /// A template may have both kinds, and zeros in the one that does not apply.
-    pub fn address(&self, [v4, v6]: [Field; 2]) -> Option<IpAddr> {
+    /// Of a field that a template may have several times.
+    pub fn each(&self, name: Field) -> impl Iterator<Item = u64> {
+        self.forward.iter().filter(move |(known, _)| *known == name).filter_map(|(_, bytes)| whole_number(bytes))
+    }
+
+    /// In milliseconds since 1970. An exporter that does not know it sends 0.
+    pub fn boot(&self) -> Option<u64> {
+        self.number(&[Field::SystemInitTimeMilliseconds]).filter(|&time| time != 0)
+    }
+
+    /// A template may have both kinds, and zeros in the one that does not apply. If both are zeros, the flow's kind decides.
+    pub fn address(&self, [v4, v6]: [Field; 2], is_of_ipv6: bool) -> Option<IpAddr> {
         let v4 = self.bytes(v4).and_then(|bytes| <[u8; 4]>::try_from(bytes).ok()).map(IpAddr::from);
         let v6 = self.bytes(v6).and_then(|bytes| <[u8; 16]>::try_from(bytes).ok()).map(IpAddr::from);
-        v6.filter(|address| !address.is_unspecified()).or(v4).or(v6)
+        let filled = [v6, v4].into_iter().flatten().find(|address| !address.is_unspecified());
+        filled.or(if is_of_ipv6 { v6.or(v4) } else { v4.or(v6) })
     }
 
     pub fn further(&self, wanted: &[Element]) -> Further {

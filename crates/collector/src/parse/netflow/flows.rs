@@ -1,10 +1,11 @@
 //! From one record's fields to rows: one row, and a second if the record also counts traffic that went the other way.
 
-use std::net::IpAddr;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::counts::{Tally, Way};
+use super::counts::{IDLE_TIMEOUT, Tally, Way};
 use super::fields::{Field, Fields};
 use super::identity;
+use super::sequels::{self, Sequel, Sequels};
 use super::times::Times;
 use crate::additions::Element;
 use crate::changeover::Began;
@@ -19,6 +20,9 @@ use crate::wraps::{Report, Sighting, Total};
 
 const ETHERNET: u16 = 1;
 const EGRESS: u8 = 1;
+const SOURCE: [Field; 2] = [Field::SourceIpv4address, Field::SourceIpv6address];
+const DESTINATION: [Field; 2] = [Field::DestinationIpv4address, Field::DestinationIpv6address];
+const NEXT_HOP: [Field; 2] = [Field::IpNextHopIpv4address, Field::IpNextHopIpv6address];
 const VLAN: [Field; 2] = [Field::VlanId, Field::Dot1qVlanId];
 const SOURCE_PORT: [Field; 3] = [Field::SourceTransportPort, Field::TcpSourcePort, Field::UdpSourcePort];
 const DESTINATION_PORT: [Field; 3] =
@@ -30,8 +34,13 @@ fn tos(fields: &Fields) -> Option<u8> {
     whole.filter(|&whole| whole != 0).or_else(of_dscp).or(whole)
 }
 
-fn next_hop(fields: &Fields) -> Option<IpAddr> {
-    fields.address([Field::IpNextHopIpv4address, Field::IpNextHopIpv6address])
+/// The top four bits are the header's length, which a collector must ignore (RFC 9565).
+fn tcp_flags(fields: &Fields) -> Option<u16> {
+    fields.number(&[Field::TcpControlBits]).map(|bits: u16| bits & 0x0fff)
+}
+
+fn awaits_its_end(count: &Count) -> bool {
+    matches!(count.meaning, Meaning::Total | Meaning::Update)
 }
 
 /// One record, and all that it takes to value it.
@@ -45,7 +54,7 @@ pub struct Reading<'a> {
 }
 
 impl Reading<'_> {
-    pub fn rows(&self, rows: &mut Vec<Parsed>) {
+    pub fn rows(&self, sequels: &mut Sequels, rows: &mut Vec<Parsed>) {
         let back = self.fields.of_the_way_back();
         let (mut flow, mut tally) = (self.flow(), Tally::of(self.fields, &back, self.arrival.declared));
         match (self.read_packet(&mut flow), tally.forward.counts[0]) {
@@ -60,35 +69,48 @@ impl Reading<'_> {
             _ => {}
         }
         let way_back = tally.reverse.counts.iter().flatten().any(|count| count.value > 0).then(|| Flow {
-            tcp_flags: back.number(&[Field::TcpControlBits]),
+            tcp_flags: tcp_flags(&back),
             vlan: back.number(&VLAN).filter(|&vlan| vlan != 0).or(flow.vlan),
             tos: tos(&back),
-            next_hop: next_hop(&back),
+            next_hop: back.address(NEXT_HOP, self.is_of_ipv6()),
             further: back.further(self.wanted),
             ..flow.reversed()
         });
+        let mut add = |mut flow: Flow, way: Way, is_reverse| {
+            let sequel = self.report(&flow, way.counts, is_reverse).map_or(Sequel::None, |it| sequels.note(&it));
+            rows.extend((sequel == Sequel::ReplacesARunningFlow).then_some(Err(Loss::NoEnd)));
+            if !tally.tells_of_its_end && way.counts.iter().flatten().any(awaits_its_end) {
+                flow.loss = Some(Loss::NoEnd);
+            }
+            rows.push(self.row(flow, way, is_reverse, sequel));
+        };
         if way_back.is_none() || tally.forward.counts.iter().any(Option::is_some) {
             flow.is_undeclared = tally.needs_a_declaration;
             flow.loss = tally.needs_a_declaration.then_some(Loss::Undeclared);
-            rows.push(self.row(flow, tally.forward, false, tally.tells_of_its_end));
+            add(flow, tally.forward, false);
         }
-        rows.extend(way_back.map(|flow| self.row(flow, tally.reverse, true, tally.tells_of_its_end)));
+        way_back.into_iter().for_each(|flow| add(flow, tally.reverse, true));
+    }
+
+    fn is_of_ipv6(&self) -> bool {
+        let mut ends = [SOURCE, DESTINATION].into_iter().filter_map(|end| self.fields.address(end, false));
+        ends.any(|address| address.is_ipv6() && !address.is_unspecified())
     }
 
     fn flow(&self) -> Flow {
-        let fields = self.fields;
+        let (fields, is_of_ipv6) = (self.fields, self.is_of_ipv6());
         Flow {
             in_interface: fields.in_interface(),
             out_interface: fields.out_interface(),
             vlan: fields.number(&VLAN),
             protocol: fields.number(&[Field::ProtocolIdentifier]),
-            src_ip: fields.address([Field::SourceIpv4address, Field::SourceIpv6address]),
+            src_ip: fields.address(SOURCE, is_of_ipv6),
             src_port: fields.number(&SOURCE_PORT),
             src_asn: fields.number(&[Field::BgpSourceAsNumber]),
-            dst_ip: fields.address([Field::DestinationIpv4address, Field::DestinationIpv6address]),
+            dst_ip: fields.address(DESTINATION, is_of_ipv6),
             dst_port: fields.number(&DESTINATION_PORT),
             dst_asn: fields.number(&[Field::BgpDestinationAsNumber]),
-            tcp_flags: fields.number(&[Field::TcpControlBits]),
+            tcp_flags: tcp_flags(fields),
             duration_ms: self.times.duration.and_then(|micros| (micros / 1000).try_into().ok()),
             started: self.times.start.and_then(Time::from_micros),
             is_egress: fields
@@ -96,7 +118,7 @@ impl Reading<'_> {
                 .filter(|&code: &u8| code <= EGRESS)
                 .map(|code| code == EGRESS),
             tos: tos(fields),
-            next_hop: next_hop(fields),
+            next_hop: fields.address(NEXT_HOP, is_of_ipv6),
             further: fields.further(self.wanted),
             ..Flow::default()
         }
@@ -113,6 +135,18 @@ impl Reading<'_> {
             && fields.number(&[Field::DataLinkFrameType]).unwrap_or(ETHERNET) == ETHERNET;
         let ip_length = is_readable.then(|| packet::read(layer, bytes, frame_length, flow)).flatten();
         Some(frame_length.or(ip_length))
+    }
+
+    /// `None` unless the record has totals, a start, and a reason for which it was sent.
+    fn report(&self, flow: &Flow, counts: Counts, is_reverse: bool) -> Option<sequels::Report> {
+        counts.iter().flatten().find(|count| matches!(count.meaning, Meaning::Total | Meaning::Final))?;
+        let (fields, source) = (self.fields, (self.arrival.sender.ip(), self.domain));
+        let reason: u8 = fields.number(&[Field::FlowEndReason])?;
+        let (written, start) = (identity::start(fields)?, flow.started?.micros());
+        let variant = identity::of(fields, &self.times, flow, source, is_reverse).0.variant;
+        let ends = (flow.protocol, flow.src_ip, flow.src_port, flow.dst_ip, flow.dst_port, fields.bytes(Field::FlowId));
+        let ends = xxh3_128(&format::encode(&(source, is_reverse, variant, ends)));
+        Some(sequels::Report { ends, flow: xxh3_64(written), start, counts, has_fallen_idle: reason == IDLE_TIMEOUT })
     }
 
     /// `None` unless a count may wrap, or is part of one that may.
@@ -141,15 +175,18 @@ impl Reading<'_> {
         Some(Box::new(Sighting::new(identity, name, report, meaning, self.rate)))
     }
 
-    fn row(&self, mut flow: Flow, way: Way, is_reverse: bool, tells_of_its_end: bool) -> Parsed {
+    fn row(&self, mut flow: Flow, way: Way, is_reverse: bool, sequel: Sequel) -> Parsed {
         let [bytes, packets] = way.outgoing.map(|count| count.map(Count::stored).transpose());
         (flow.reported_out_bytes, flow.reported_out_packets) = (bytes?, packets?);
-        if !tells_of_its_end && way.counts.iter().flatten().any(|count| count.meaning == Meaning::Total) {
-            flow.loss = Some(Loss::NoEnd);
-        }
         flow.set_counts(way.counts, self.rate)?;
         let time = Time::from_micros(self.times.end).ok_or(Loss::Malformed)?;
-        flow.sighting = self.sighting(&flow, way.counts, is_reverse, time);
+        match sequel {
+            Sequel::GoesOn(counted) => flow.count_only_beyond(counted, self.rate)?,
+            Sequel::Unclear => flow.leave_out_counts(Loss::EndedTwice),
+            Sequel::None | Sequel::ReplacesARunningFlow => {
+                flow.sighting = self.sighting(&flow, way.counts, is_reverse, time);
+            }
+        }
         if flow.has_a_final_total() {
             flow.began = Began::of(self.times.age(), self.arrival.elapsed);
         }

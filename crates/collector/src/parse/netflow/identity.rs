@@ -40,9 +40,7 @@ pub fn of(
     (sender, domain): (IpAddr, u32),
     is_reverse: bool,
 ) -> (Identity, u64) {
-    let given = |name| fields.bytes(name).filter(|bytes| bytes.iter().any(|&byte| byte != 0));
-    let (number, uptime) = (given(Field::FlowId), given(Field::FlowStartSysUpTime));
-    let start = START.into_iter().find_map(given).or(uptime);
+    let (number, start) = (given(fields, Field::FlowId), start(fields));
     let name = xxh3_64(&format::encode(&(
         domain,
         is_reverse,
@@ -64,6 +62,15 @@ pub fn of(
     let is_dated_otherwise = times.start.is_some() && fields.bytes(Field::FlowStartSysUpTime).is_none();
     let is_unique = number.is_some() || start.is_some() || is_dated_otherwise;
     (Identity { key, variant: xxh3_64(&variant) as u32, is_unique }, name)
+}
+
+fn given<'a>(fields: &'a Fields, name: Field) -> Option<&'a [u8]> {
+    fields.bytes(name).filter(|bytes| bytes.iter().any(|&byte| byte != 0))
+}
+
+/// As it is written, if that is the same in each of a flow's reports.
+pub fn start<'a>(fields: &'a Fields) -> Option<&'a [u8]> {
+    START.into_iter().chain([Field::FlowStartSysUpTime]).find_map(|name| given(fields, name))
 }
 
 fn is_measurement(name: &Field) -> bool {

@@ -47,6 +47,11 @@ impl<'a> Message<'a> {
         Some(Self { version, domain, sequence, seconds, uptime_ms, header, body })
     }
 
+    /// Past its `seconds`. Only version 5 has them.
+    pub fn micros(&self) -> u32 {
+        word(self.header, 12).filter(|&nanos| self.version == Version::V5 && nanos < 1_000_000_000).unwrap_or(0) / 1000
+    }
+
     /// Each set's number and content. A last `None` stands for what cannot be cut into sets.
     pub fn sets(&self) -> impl Iterator<Item = Option<(u16, &'a [u8])>> + use<'a> {
         let mut rest = self.body;

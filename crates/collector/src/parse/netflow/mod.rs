@@ -10,6 +10,7 @@ mod identity;
 mod message;
 mod rates;
 mod restart;
+mod sequels;
 mod stream;
 mod templates;
 mod times;
@@ -23,7 +24,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::message::{Message, Version};
-pub use self::rates::Claim;
+pub use self::rates::{Claim, Sequences};
+use self::sequels::Sequels;
 use self::stream::{Context, Stream};
 use super::sequence::{Missed, Numbered};
 use super::{Arrival, Parsed};
@@ -63,6 +65,8 @@ pub struct Exporters {
     /// The elements that the listener has in its `fields`.
     #[serde(skip)]
     pub wanted: Vec<Element>,
+    #[serde(skip)]
+    sequels: Sequels,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -97,6 +101,11 @@ impl Exporters {
         self.known.values_mut().flat_map(|it| &mut it.streams).map(|stream| &mut stream.restarted_after)
     }
 
+    /// One for each stream, in the order in which the streams are saved.
+    pub fn sequences(&mut self) -> impl Iterator<Item = &mut Sequences> {
+        self.known.values_mut().flat_map(|it| &mut it.streams).map(|stream| &mut stream.samplers.sequences)
+    }
+
     /// `elapsed` is since the listener started.
     pub fn advance_to(&mut self, elapsed: Duration) {
         self.now = (self.started + elapsed.as_micros() as Moment).max(self.now + 1);
@@ -125,7 +134,7 @@ impl Exporters {
         let limit = if exporter.streams.is_empty() { BYTES_FOR_NEWCOMERS } else { MAX_BYTES };
         let (before, missed, has_news) = (exporter.bytes, &mut self.missed, &mut self.has_news);
         let (now, may_grow) = (self.now, self.bytes < limit);
-        let context = Context { arrival, now, may_grow, missed, has_news, wanted: &self.wanted };
+        let context = Context { arrival, now, may_grow, missed, has_news, wanted: &self.wanted, sequels: &mut self.sequels };
         let parsed = exporter.read(message, context);
         self.bytes = (self.bytes + exporter.bytes).saturating_sub(before);
         if exporter.streams.is_empty() {

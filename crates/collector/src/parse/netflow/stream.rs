@@ -7,19 +7,22 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::fields::{Field, Fields};
+use super::fields::Fields;
 use super::flows::Reading;
 use super::message::{Message, Version};
 use super::rates::{self, Rates, Samplers};
 use super::restart::{self, Clocks};
+use super::sequels::Sequels;
 use super::templates::Templates;
 use super::times::Times;
 use super::{LIFETIME, MINUTE, Moment, v5};
 use crate::additions::Element;
+use crate::count::Meaning;
 use crate::counters::Loss;
 use crate::parse::sequence::{Missed, Sequence, is_before};
 use crate::parse::{Arrival, Parsed};
 use crate::rate::Rate;
+use crate::record::{Content, Record};
 
 /// What the allocator and the map of exporters add to a stream, roughly.
 const OVERHEAD_BYTES: usize = 96;
@@ -54,6 +57,9 @@ pub struct Stream {
     /// Whether another port has used one of its numbers, which shows that they are two exporters.
     #[serde(skip)]
     counts_alone: bool,
+    /// Whether it has sent a delta above 0 since the listener started.
+    #[serde(skip)]
+    fills_deltas: bool,
 }
 
 /// What a restart has ended. If that count goes on after all, only stray datagrams made it seem so.
@@ -74,6 +80,7 @@ pub struct Context<'a> {
     pub missed: &'a mut Missed,
     pub has_news: &'a mut bool,
     pub wanted: &'a [Element],
+    pub sequels: &'a mut Sequels,
 }
 
 impl Stream {
@@ -95,6 +102,7 @@ impl Stream {
             before_restart: None,
             restarted_after: None,
             counts_alone: false,
+            fills_deltas: false,
         }
     }
 
@@ -243,11 +251,26 @@ impl Stream {
         self.heard = context.now;
         let mut rows = Vec::new();
         let records = match self.version {
-            Version::V5 => self.read_v5(message, &context, &mut rows),
+            Version::V5 => self.read_v5(message, &mut context, &mut rows),
             Version::V9 | Version::Ipfix => self.read_sets(message, others, &mut context, &mut rows),
         };
         self.note_number(message.sequence, records, others, context.missed);
+        self.check_deltas(&mut rows);
         rows
+    }
+
+    /// A total beside a delta of 0 has been counted only if its exporter has sent other deltas.
+    fn check_deltas(&mut self, rows: &mut [Parsed]) {
+        let mut flows = rows.iter().flatten().filter_map(Record::flow);
+        self.fills_deltas = self.fills_deltas
+            || flows.any(|it| it.reported_as() == Some(Meaning::Delta) && it.reported_bytes.max(it.reported_packets) > Some(0));
+        for record in rows.iter_mut().flatten().filter(|_| !self.fills_deltas) {
+            if let Content::Flow(flow) = &mut record.content
+                && flow.reported_as() == Some(Meaning::Idle)
+            {
+                flow.loss.get_or_insert(Loss::NoDelta);
+            }
+        }
     }
 
     fn note_number(&mut self, number: u32, records: Option<u32>, others: &[Self], missed: &mut Missed) {
@@ -264,7 +287,7 @@ impl Stream {
     }
 
     /// Returns the number of records, if all could be read.
-    fn read_v5(&self, message: &Message, context: &Context, rows: &mut Vec<Parsed>) -> Option<u32> {
+    fn read_v5(&self, message: &Message, context: &mut Context, rows: &mut Vec<Parsed>) -> Option<u32> {
         let (records, is_whole) = v5::records(message);
         records.iter().for_each(|fields| self.value(fields, v5::rate(message), message, context, rows));
         rows.extend((!is_whole).then_some(Err(Loss::Malformed)));
@@ -289,7 +312,7 @@ impl Stream {
         for set in options {
             for fields in &set.records {
                 self.samplers.note(fields, set.template, context);
-                let booted_ms = fields.number(&[Field::SystemInitTimeMilliseconds]);
+                let booted_ms = fields.boot();
                 *context.has_news |= self.booted_ms.is_none() && booted_ms.is_some();
                 self.booted_ms = booted_ms.or(self.booted_ms);
             }
@@ -320,11 +343,11 @@ impl Stream {
         fields: &Fields,
         announced: Option<Rate>,
         message: &Message,
-        context: &Context,
+        context: &mut Context,
         rows: &mut Vec<Parsed>,
     ) {
         let (arrival, times) = (context.arrival, Times::of(fields, message, self.booted_ms));
         let rate = arrival.declared.rate(announced);
-        Reading { fields, arrival, domain: self.domain, times, rate, wanted: context.wanted }.rows(rows);
+        Reading { fields, arrival, domain: self.domain, times, rate, wanted: context.wanted }.rows(context.sequels, rows);
     }
 }

@@ -109,7 +109,7 @@ fn host(text: &str) -> Option<(&str, &str)> {
     let (word, rest) = first_word(text);
     let is_host = if is_address(word) || word.strip_suffix(':').is_some_and(is_address) {
         true
-    } else if word.is_empty() || word.ends_with(':') || word.starts_with('%') || word.contains('[') {
+    } else if word.is_empty() || word.ends_with(':') || word.starts_with(['%', '+']) || is_negative(word) || word.contains('[') {
         false
     } else if word.contains(':') {
         // A MAC address, or an IPv6 address with its zone.
@@ -119,6 +119,14 @@ fn host(text: &str) -> Option<(&str, &str)> {
         !is_text(word) || plain_tag(rest).is_some() && first_word(rest).0.ends_with([':', ']'])
     };
     is_host.then_some((word, rest))
+}
+
+fn is_negative(word: &str) -> bool {
+    word.strip_prefix('-').is_some_and(|digits| digits.starts_with(|c: char| c.is_ascii_digit()))
+}
+
+pub fn has_host_and_tag(text: &str) -> bool {
+    host(text).is_some_and(|(_, rest)| plain_tag(rest).is_some())
 }
 
 /// As RFC 3164 has it, any first word after the host is the tag.

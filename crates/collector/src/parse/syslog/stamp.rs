@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use chrono::{FixedOffset, Month, NaiveDate, NaiveTime};
 use regex::{Captures, Regex};
 
+use super::bsd;
 use crate::dating::in_nearest_year;
 use crate::record::Time;
 
@@ -57,6 +58,9 @@ pub struct Stamp<'a> {
 /// The time that `text` starts with.
 pub fn read(text: &str, arrival: Time) -> Option<Stamp<'_>> {
     let found = STAMP.captures(text)?;
+    if let Some(number) = start_of_the_text(text, &found) {
+        return read(&text[..number], arrival).map(|stamp| Stamp { rest: &text[number..], ..stamp });
+    }
     let rest = &text[found.name("then").or(found.name("end"))?.start()..];
     let year = number(&found, &YEARS);
     Some(Stamp {
@@ -65,6 +69,20 @@ pub fn read(text: &str, arrival: Time) -> Option<Stamp<'_>> {
         has_colon: rest.starts_with(':'),
         rest: rest.strip_prefix(':').unwrap_or(rest).trim_start(),
     })
+}
+
+/// Where the text begins, if what looks like an offset is a number in it, as in `-12 dBm`. No such number has a colon or a
+/// leading zero, and no header goes on after it.
+fn start_of_the_text(text: &str, found: &Captures) -> Option<usize> {
+    let number = found.name("hours").or(found.name("name").and(found.name("offset")))?;
+    let (before, digits) = (&text[..number.start()], &number.as_str()[1..]);
+    let stands_alone = before.strip_suffix(' ').is_some_and(|it| it.ends_with(|it: char| it.is_ascii_digit()));
+    let is_text = stands_alone
+        && !digits.starts_with('0')
+        && !digits.contains(':')
+        && found.name("end").is_some_and(|end| end.start() == number.end() && !end.as_str().starts_with(':'))
+        && !bsd::has_host_and_tag(text[number.end()..].trim_start());
+    is_text.then_some(number.start())
 }
 
 fn number(found: &Captures, names: &[&str]) -> Option<u16> {

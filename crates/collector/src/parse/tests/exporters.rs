@@ -299,6 +299,7 @@ fn the_saved_exporters_keep_their_shape() {
     format::shape::check(saved::EXPORTERS);
     format::shape::check(saved::CLAIMS);
     format::shape::check(saved::RESTARTS);
+    format::shape::check(saved::SEQUENCES);
 }
 
 #[test]

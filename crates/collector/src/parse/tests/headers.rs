@@ -18,6 +18,8 @@ const HEADERS: [(&str, [&str; 3], bool); 41] = [
     ("Jan  6 12:00:00 +04 sw1 su: ", ["sw1", "su", ""], true),
     ("Jan  6 05:00:00 -03 sw1 su[7]: ", ["sw1", "su", "7"], true),
     ("Jan  6 05:00:00 -03 su: ", ["", "su", ""], true),
+    ("Jan  6 19:00:00 +11 sw1 su: ", ["sw1", "su", ""], true),
+    ("Jan  6 18:00:00 +1000 sw1 su: ", ["sw1", "su", ""], true),
     ("Jan  6 13:45:00 +0545 sw1 su: ", ["sw1", "su", ""], true),
     ("Jan  6 12:00:00 +04 2027 sw1 su: ", ["sw1", "su", ""], true),
     ("Jan  6 13:45:00 +0545 2027 sw1 su: ", ["sw1", "su", ""], true),

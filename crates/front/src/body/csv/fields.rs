@@ -48,15 +48,16 @@ impl<'a> Reader<'a> {
         self.end_field(separator).map(|()| field)
     }
 
-    /// In any other quoting, no field goes on past its line.
-    fn field_within_line(&mut self, separator: u8, is_padded: bool) -> Result<Field<'a>, Flaw> {
+    /// In any other quoting, a field goes on past its line only if a backslash escapes the line's end.
+    fn unquoted_field(&mut self, separator: u8, is_padded: bool) -> Result<Field<'a>, Flaw> {
         let (has_escapes, mut is_escaped) = (self.quoting == Quoting::Backslash, false);
         let end = self.rest.bytes().position(|byte| {
-            let ends = byte == separator && !is_escaped || matches!(byte, b'\n' | b'\r');
+            let ends = (byte == separator || byte == b'\n') && !is_escaped || byte == b'\r';
             is_escaped = has_escapes && byte == b'\\' && !is_escaped;
             ends
         });
         let (written, rest) = self.rest.split_at(end.unwrap_or(self.rest.len()));
+        let lines = if has_escapes { newlines(written.as_bytes()) } else { 0 };
         let written = if is_padded { written.trim() } else { written };
         let field = match self.quoting {
             Quoting::Backslash => quoting::unescaped(written, separator)?,
@@ -65,7 +66,7 @@ impl<'a> Reader<'a> {
             Quoting::Unsaid => quoting::unquoted(written).or(Some(written.into())),
             _ => Some(written.into()),
         };
-        self.rest = rest;
+        (self.rest, self.line) = (rest, self.line + lines);
         self.end_field(separator).map(|()| field)
     }
 
@@ -81,7 +82,7 @@ impl<'a> Reader<'a> {
         if self.quoting == Quoting::Csv {
             return Ok(Some(self.field(separator, false)?.unwrap_or_default()));
         }
-        match self.field_within_line(separator, false)? {
+        match self.unquoted_field(separator, false)? {
             // PostgreSQL would read `\0` as the start of an octal number.
             Some(text) if !text.contains('\0') => Ok(Some(text)),
             _ => Err(quoting::UNKNOWN_ESCAPE),
@@ -114,7 +115,7 @@ impl<'a> Reader<'a> {
             let field = match self.quoting {
                 _ if let Some(null) = self.null => self.field_or(null, separator),
                 Quoting::Csv => self.field(separator, is_padded(fields.len())),
-                _ => self.field_within_line(separator, is_padded(fields.len())),
+                _ => self.unquoted_field(separator, is_padded(fields.len())),
             };
             match field {
                 Ok(field) => fields.push(field),

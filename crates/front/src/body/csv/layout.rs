@@ -64,7 +64,15 @@ impl Layout {
     /// Without a table, the header is the first line of several fields that has as many as the next line.
     pub fn of(text: &str, table: Option<&Schema>, said: Quoting) -> Result<Self, BodyError> {
         let widest = || best_separator(|separator| fields(&mut Reader::new(text), separator).len());
-        let (title_lines, separator) = find(text, table).unwrap_or_else(|| (0, widest()));
+        Self::at(find(text, table).unwrap_or_else(|| (0, widest())), text, table, said)
+    }
+
+    pub(super) fn at(
+        (title_lines, separator): Found,
+        text: &str,
+        table: Option<&Schema>,
+        said: Quoting,
+    ) -> Result<Self, BodyError> {
         let blame = |position, flaw| blame_position(title_lines + 1, position, flaw);
         let mut reader = Reader::new(text);
         (0..title_lines).for_each(|_| reader.skip_line());

@@ -1,6 +1,6 @@
 //! CSV: RFC 4180, and the forms in which people and spreadsheets save it.
 //!
-//! A body is first read as plain RFC 4180, straight into the columns. Only a body which that refuses, or that may end with totals, is read by
+//! A body is first read as plain RFC 4180, straight into the columns. Only a body which that refuses, or that has a label of totals, is read by
 //! [`saved`]. So the other forms cost a clean body no time, and cannot change what it stores. The second reading gives a
 //! plain row the values that the first would, so a file may be cut into appends at any row.
 
@@ -16,7 +16,7 @@ mod sums;
 mod told;
 
 use arrow::array::RecordBatch;
-use fields::Reader;
+use fields::{Reader, filled};
 pub use layout::Layout;
 use names::Names;
 pub use quoting::{Quoting, split_at_closing_quote};
@@ -33,9 +33,10 @@ const UNNAMED: Flaw = Flaw::Expected("a header that names the column");
 const TOO_FEW: Flaw = Flaw::Expected("more fields after it");
 const TOO_MANY: Flaw = Flaw::Expected("the line to end here");
 const HEADER_OR_ROW: Flaw = Flaw::Expected("a row, but this line repeats the header");
+const TOTALS_OR_ROW: Flaw = Flaw::Expected("a row, but this line may have totals");
 
 pub(super) fn decode(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
-    if may_be_plain(reading) && !records::may_end_with_totals(text) {
+    if may_be_plain(text, reading) {
         match plain(text, reading, room) {
             Err(BodyError::Value { .. }) => {}
             outcome => return outcome,
@@ -44,8 +45,12 @@ pub(super) fn decode(text: &str, reading: &Reading, room: usize) -> Result<Recor
     Ok(saved::decode(&saved::Body::of(text, reading)?, reading, None, room)?.0)
 }
 
-fn may_be_plain(reading: &Reading) -> bool {
-    matches!(reading.quoting, Quoting::Unsaid | Quoting::Csv)
+fn may_be_plain(text: &str, reading: &Reading) -> bool {
+    match reading.quoting {
+        Quoting::Unsaid | Quoting::Csv => true,
+        Quoting::UnsaidForTabs => text.lines().next().is_some_and(|header| header.contains(',') && !header.contains(['\t', '|'])),
+        Quoting::Backslash | Quoting::None => false,
+    }
 }
 
 fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
@@ -71,7 +76,7 @@ fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, Body
             continue;
         }
         let place = Place::Line(reader.line);
-        let (mut is_header, mut is_empty) = (last > 0, last > 0);
+        let (mut is_header, mut is_empty, mut has_value) = (last > 0, last > 0, false);
         named.clear();
         rows.admit(1)?;
         for (position, &column) in header.given.iter().enumerate() {
@@ -80,6 +85,12 @@ fn plain(text: &str, reading: &Reading, room: usize) -> Result<RecordBatch, Body
                 return Err(rows.blame(place, column, if reader.line_ended { TOO_FEW } else { TOO_MANY }));
             }
             rows.push(place, column, field.as_deref().map_or(Value::Null, Value::Text))?;
+            if !has_value && let Some((_, first)) = filled(std::slice::from_ref(&field)).next() {
+                has_value = true;
+                if records::is_label_of_totals(first) {
+                    return Err(rows.blame(place, column, TOTALS_OR_ROW));
+                }
+            }
             is_empty &= field.is_none();
             is_header = is_header && repeats(field.as_deref(), &written[position]);
             if named.len() == position {

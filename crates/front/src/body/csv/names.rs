@@ -7,6 +7,9 @@ use arrow::datatypes::Schema;
 use super::fields::{Field, filled};
 use super::{Kind, is_missing};
 
+/// Endings that make a name of a number.
+const NO_UNITS: [&str; 5] = ["st", "nd", "rd", "th", "xx"];
+
 pub struct Names {
     /// Each with its place, in order of name. The columns that the header lacks have places past its end.
     places: Vec<(Vec<u8>, usize)>,
@@ -26,8 +29,15 @@ fn pieces_from_the_end(line: &str, separator: u8) -> impl Iterator<Item = &str> 
     line.rsplit([char::from(separator), '\n']).skip_while(|piece| piece.trim().is_empty())
 }
 
+/// As `rx`, `#site`, `95th` and `5xx` do. `10ms` and `20%` are quantities.
 fn begins_as_a_word(text: &str) -> bool {
-    text.trim_start_matches(['#', '@', '_', '%']).starts_with(char::is_alphabetic)
+    match text.trim_start_matches(|it: char| it.is_ascii_digit()) {
+        rest if rest.len() < text.len() => {
+            let ending = rest.split(|it: char| !it.is_alphabetic()).next().unwrap_or_default();
+            NO_UNITS.iter().any(|it| it.eq_ignore_ascii_case(ending))
+        }
+        _ => text.trim_start_matches(['#', '@', '_', '%']).starts_with(char::is_alphabetic),
+    }
 }
 
 impl Names {

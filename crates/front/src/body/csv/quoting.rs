@@ -28,7 +28,7 @@ pub(super) const NULL: &str = r"\N";
 pub enum Quoting {
     #[default]
     Unsaid,
-    /// Unsaid, of a file that is known to have tabs between its fields even if it has only one.
+    /// Unsaid, of a file that may have tabs between its fields even if it has only one.
     UnsaidForTabs,
     /// RFC 4180's.
     Csv,
@@ -46,6 +46,18 @@ impl Quoting {
             Self::UnsaidForTabs if fields == 1 => Self::Unsaid,
             _ if matches!(separator, b',' | b';') => Self::Csv,
             _ => Self::Unsaid,
+        }
+    }
+
+    /// Whether a backslash escapes the end of this line, or may.
+    pub fn may_go_on_after(self, line: &[u8], separator: u8) -> bool {
+        let line = line.strip_suffix(b"\r\n").or(line.strip_suffix(b"\n")).unwrap_or_default();
+        let Some(before) = line.strip_suffix(b"\\") else { return false };
+        let value = before.rsplit(|&byte| byte == separator).next().unwrap_or_default();
+        match self {
+            Self::Backslash => value.iter().rev().take_while(|&&byte| byte == b'\\').count() % 2 == 0,
+            Self::Unsaid | Self::UnsaidForTabs => unescaped(&String::from_utf8_lossy(value), separator).is_ok(),
+            Self::Csv | Self::None => false,
         }
     }
 }
@@ -95,7 +107,7 @@ pub(super) fn unescaped(field: &str, separator: u8) -> Result<Option<Cow<'_, str
     let (mut value, mut written) = (String::with_capacity(field.len()), field.chars());
     let meaning = |escape| {
         let known = ESCAPES.iter().find(|(letter, _)| *letter == escape).map(|&(_, meaning)| meaning);
-        known.or((escape == char::from(separator)).then_some(escape))
+        known.or([char::from(separator), '\n'].contains(&escape).then_some(escape))
     };
     while let Some(it) = written.next() {
         value.push(if it == '\\' { written.next().and_then(meaning).ok_or(UNKNOWN_ESCAPE)? } else { it });

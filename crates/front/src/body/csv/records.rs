@@ -144,16 +144,10 @@ pub(super) fn is_label_of_totals(text: &str) -> bool {
     LABELS_OF_TOTALS.iter().any(|label| label.eq_ignore_ascii_case(text.trim_end_matches(':')))
 }
 
-/// A quick search of plain CSV for an empty row, another header, or totals at the end.
+/// A quick search of plain CSV for an empty row, or another header.
 pub fn may_have_odd_lines(text: &str, table: &Schema) -> bool {
     let (header, rows) = text.split_at(text.find('\n').unwrap_or(text.len()));
     let is_empty = |line: &str| line.chars().all(|it| matches!(it, ',' | '"') || it.is_whitespace());
     let names = Names::new(header.split(','), table);
     rows.lines().skip(1).any(|line| is_empty(line) || names.may_be_in(line.split(',')))
-        || may_end_with_totals(rows)
-}
-
-pub fn may_end_with_totals(text: &str) -> bool {
-    let last = text.trim_end_matches([',', ' ', '\r', '\n']).rsplit('\n').next().unwrap_or_default();
-    last.split(',').any(|field| is_label_of_totals(field.trim().trim_matches('"')))
 }

@@ -61,6 +61,5 @@ pub fn decode_as_told(
 /// When the zone's clocks show this, if it is a time without an offset.
 pub(super) fn instant_in(zone: &TimeZone, time: &str) -> Option<Result<i64, Flaw>> {
     let local = text::timestamp(time).ok()?;
-    let lacks_offset = text::date(time).is_ok() || text::timestamp(&format!("{time} +00:00")).is_ok();
-    lacks_offset.then(|| zone.instant(local).map_err(|_| Flaw::OutOfRange))
+    (!text::has_offset(time)).then(|| zone.instant(local).map_err(|_| Flaw::OutOfRange))
 }

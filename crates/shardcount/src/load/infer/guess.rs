@@ -18,6 +18,8 @@ pub enum Guess {
     Digits,
     Date,
     Timestamp,
+    /// A time with its offset.
+    Instant,
     Text,
 }
 
@@ -45,6 +47,7 @@ impl Guess {
     pub fn of_string(value: &str) -> Guess {
         match (text::date(value), text::timestamp(value)) {
             (Ok(_), _) => Guess::Date,
+            (_, Ok(_)) if text::has_offset(value) => Guess::Instant,
             (_, Ok(_)) => Guess::Timestamp,
             _ => Guess::Text,
         }
@@ -54,7 +57,7 @@ impl Guess {
         match self {
             Guess::Boolean => Kind::Boolean,
             Guess::Integer | Guess::LongInteger | Guess::Double | Guess::Digits => Kind::Number,
-            Guess::Date | Guess::Timestamp => Kind::Time,
+            Guess::Date | Guess::Timestamp | Guess::Instant => Kind::Time,
             Guess::Nothing | Guess::Text => Kind::Text,
         }
     }
@@ -64,7 +67,7 @@ impl Guess {
             (one, other) if one == other => one,
             (Guess::Integer | Guess::Double, Guess::Integer | Guess::Double) => Guess::Double,
             (Guess::Integer | Guess::LongInteger, Guess::Integer | Guess::LongInteger) => Guess::LongInteger,
-            (Guess::Date | Guess::Timestamp, Guess::Date | Guess::Timestamp) => Guess::Timestamp,
+            _ if self.kind() == Kind::Time && other.kind() == Kind::Time => Guess::Timestamp,
             _ => Guess::Text,
         }
     }
@@ -76,6 +79,7 @@ impl Guess {
             Guess::Double => "DOUBLE",
             Guess::Date => "DATE",
             Guess::Timestamp => "TIMESTAMP",
+            Guess::Instant => "TIMESTAMPTZ",
             Guess::Nothing | Guess::Digits | Guess::Text => "VARCHAR",
         }
     }

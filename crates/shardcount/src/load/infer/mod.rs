@@ -143,6 +143,7 @@ fn type_of(ty: &DataType, values: &[&ArrayRef]) -> Result<String> {
         UInt32 | Int64 | UInt64 => "BIGINT",
         Float16 | Float32 | Float64 => "DOUBLE",
         Date32 | Date64 => "DATE",
+        Timestamp(_, Some(zone)) if !zone.is_empty() => "TIMESTAMPTZ",
         Timestamp(..) => "TIMESTAMP",
         Null | Utf8 | LargeUtf8 | Utf8View | Binary | LargeBinary | BinaryView => "VARCHAR",
         other => bail!("no column can hold Arrow's {other}"),

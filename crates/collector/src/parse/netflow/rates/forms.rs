@@ -1,16 +1,19 @@
-//! The six ways to write a sampling rate. Exporters fill in several at once, and leave zeros or halves in the others.
+//! The nine ways to write a sampling rate. Exporters fill in several at once, and leave zeros or halves in the others.
 
 use crate::parse::netflow::fields::{Field, Fields};
 use crate::rate::Rate;
 
 /// One of these is in every record that gives a rate.
-const OF_A_RATE: [Field; 6] = [
+const OF_A_RATE: [Field; 9] = [
     Field::SamplingInterval,
     Field::SamplerRandomInterval,
     Field::SamplingPacketInterval,
     Field::SamplingTimeInterval,
     Field::SamplingSize,
     Field::SamplingProbability,
+    Field::SamplingFlowInterval,
+    Field::FlowSamplingTimeInterval,
+    Field::HashOutputRangeMax,
 ];
 const CERTAIN: u64 = 1 << 62;
 /// One packet in so many is no real rate, but a number with its bytes swapped.
@@ -61,6 +64,9 @@ pub fn read(fields: &Fields) -> Option<Written> {
         probability(fields).filter(|&it| it != 0.0).map(|it| ((it * CERTAIN as f64) as u64, CERTAIN)),
         one_in(Field::SamplingInterval),
         one_in(Field::SamplerRandomInterval),
+        taken_and_skipped(Field::SamplingFlowInterval, Field::SamplingFlowSpacing),
+        taken_and_skipped(Field::FlowSamplingTimeInterval, Field::FlowSamplingTimeSpacing),
+        share_of_hashes(fields),
     ];
     let samples = |&(taken, of): &(u64, u64)| taken != of;
     let named = fields
@@ -84,6 +90,17 @@ pub fn read(fields: &Fields) -> Option<Written> {
         None if OF_A_RATE.into_iter().all(|name| positive(name).is_none()) => Written::Zeros,
         _ => Written::Nonsense,
     })
+}
+
+/// A selector keeps one or more ranges of all the values of its hash (RFC 5476, 6.5.2.6).
+fn share_of_hashes(fields: &Fields) -> Option<(u64, u64)> {
+    let size = |(least, most): (u64, u64)| Some(u128::from(most.checked_sub(least)?) + 1);
+    let most = fields.number(&[Field::HashOutputRangeMax]).filter(|&most| most > 0)?;
+    let all = size((fields.number(&[Field::HashOutputRangeMin]).unwrap_or(0), most))?;
+    let ranges = fields.each(Field::HashSelectedRangeMin).zip(fields.each(Field::HashSelectedRangeMax));
+    let kept: u128 = ranges.map(size).sum::<Option<_>>()?;
+    let [kept, all] = [kept, all].map(|count| u64::try_from(count >> u32::from(all > u64::MAX.into())).ok());
+    kept.filter(|&kept| kept > 0).zip(all)
 }
 
 fn probability(fields: &Fields) -> Option<f64> {

@@ -7,12 +7,15 @@
 mod forms;
 mod parts;
 mod samplers;
+mod sequences;
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use self::forms::Written;
 use self::samplers::Sampler;
 pub use self::samplers::{Claim, Samplers};
+pub use self::sequences::Sequences;
 use super::fields::{Field, Fields};
 use super::stream::{Context, Stream};
 use super::{LIFETIME, MINUTE, Moment};
@@ -59,6 +62,8 @@ struct Fit {
 /// The rates that may bear on the flows of one stream.
 pub struct Rates<'a> {
     candidates: Vec<Candidate<'a>>,
+    /// The nearest are first.
+    sequences: Vec<&'a Sequences>,
     /// Whether some rates were not kept, for lack of room.
     is_incomplete: bool,
 }
@@ -116,7 +121,9 @@ impl<'a> Rates<'a> {
                 }
             }
         }
-        Self { candidates, is_incomplete }
+        let mut near = Vec::from_iter(all().filter_map(|it| Some((origin(stream, it)?, &it.samplers.sequences))));
+        near.sort_by_key(|&(origin, _)| Reverse(origin));
+        Self { candidates, sequences: near.into_iter().map(|it| it.1).collect(), is_incomplete }
     }
 
     pub fn of_flow(&self, flow: &Fields, template: u16) -> Option<Rate> {
@@ -128,6 +135,17 @@ impl<'a> Rates<'a> {
 
     fn announced_for(&self, flow: &Fields, template: u16) -> Option<Rate> {
         let named = flow.number(&OF_A_SAMPLER);
+        let selectors = self.sequences.iter().find_map(|it| it.selectors_of(flow));
+        let Some(selectors) = selectors.filter(|_| named.unwrap_or(0) == 0) else {
+            return self.of_sampler(named, flow, template);
+        };
+        // A selector that only filters has no rate.
+        let samples = |&&id: &&u64| self.candidates.iter().any(|it| it.sampler.scope.id == Some(id));
+        let rates = selectors.iter().filter(samples).map(|&id| self.of_sampler(Some(id), flow, template));
+        rates.reduce(|first, second| first?.then(second?))?
+    }
+
+    fn of_sampler(&self, named: Option<u64>, flow: &Fields, template: u16) -> Option<Rate> {
         let is_egress = flow.number(&[Field::FlowDirection]) == Some(EGRESS);
         let interface = if is_egress { flow.out_interface() } else { flow.in_interface() };
         let fitting =

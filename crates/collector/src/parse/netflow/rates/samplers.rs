@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::parts::Parts;
+use super::sequences::Sequences;
 use super::{OF_A_SAMPLER, forms};
 use crate::parse::netflow::fields::{Field, Fields};
 use crate::parse::netflow::message::FIRST_TEMPLATE;
@@ -19,6 +20,8 @@ pub struct Samplers {
     pub(super) all: Vec<Sampler>,
     /// When there last was no room for one.
     pub(super) overflowed: Option<Moment>,
+    #[serde(skip)]
+    pub sequences: Sequences,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,7 +71,7 @@ impl Samplers {
     }
 
     pub fn bytes(&self) -> usize {
-        size_of_val(&*self.all)
+        size_of_val(&*self.all) + self.sequences.bytes()
     }
 
     pub fn claims(&mut self) -> impl Iterator<Item = &mut Claim> {
@@ -93,7 +96,7 @@ impl Samplers {
 
     /// Takes the rate of a record of options, if it has one. `template` is the number of that record's own template.
     pub fn note(&mut self, options: &Fields, template: u16, context: &mut Context) {
-        let Some(written) = forms::read(options) else { return };
+        let Some(written) = forms::read(options) else { return self.sequences.note(options, context) };
         let scope = Scope {
             id: options.number(&OF_A_SAMPLER),
             interface: options.in_interface(),

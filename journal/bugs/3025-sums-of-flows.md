@@ -1,0 +1,21 @@
+# 3025. Flows' sums were wrong, and no loss was counted
+
+**Partly fixed.** An independent review of the known issues, and a tester who tried the standards' forms, found these.
+
+| how it showed | cause | fix |
+| --- | --- | --- |
+| Flows that were sampled 1 in 100 counted as unsampled | RFC 7014's fields 396 to 399, and RFC 5476's ranges of hashes, were not read | They are rates. The spacing is the flows that are skipped, as the RFC says, so an exporter that sends the period there needs `sampling` |
+| So did flows that name a selection sequence | Its record has no rate, and was dropped | Sequences are kept and saved (`rates::sequences`), and their selectors' rates are multiplied |
+| Totals that begin anew at each active timeout gave 1,000 of 3,000 | Each waited for a last record that covered it | A running flow that is followed by one with a later start counts as `no_end`. It is not counted in `bytes`, since another listener may have heard its end |
+| A delta of 0 beside a final total of 3,000 gave 0 | That is an idle flow, by the standard | It still is, and counts as `no_delta` until its exporter has filled a delta |
+| Totals of 1,000 (idle), 1,400 (idle) and 1,500 gave 3,900 | Each end counted in full | A flow with the same ends and the same start counts only what is new (`netflow::sequels`). If that cannot be told, it counts as `ended_twice` |
+
+[An earlier design](../flows-counted-once.md) subtracted running totals, and failed since a listener had to guess what others had counted. This one subtracts only what the same listener has itself counted for that very flow, so forgetting can never make a sum too small.
+
+**Cost.** About 3 MiB for a listener that gets totals, and a further record in its file of exporters, which version 4 passes over. `no_end` and `no_delta` can rise with nothing lost: behind a balancer, and just after a restart.
+
+**What is left.** A total that goes on after an idle timeout counts again if the earlier end went to another listener, came before a restart or has been forgotten, or had the very same totals.
+Ending that needs a note in every row with a total, as [narrow totals](../totals-that-wrap.md) have, and a search of all of them. It has not been built. The manual's query of `reported_bytes` is right in all these cases.
+Wraps were mended with [1709](1709-a-total-of-four-bytes-wraps.md).
+
+**Tests.** `tests/listeners/test_words_of_the_standards.py`.
