@@ -70,8 +70,8 @@ pub fn declare_restore(
     } else if incarnation.has_term(last_term) {
         return Err(RestoreError::TooLowForLog(Incarnation::after_term(last_term).0));
     }
-    // An older program would ignore the restore.
-    catalog::demand_version(&disk, format::V4)?;
+    // An older program would ignore the restore, or could not read its file.
+    catalog::demand_version(&disk, upgrade::PROGRAM.newest)?;
     files::replace(&disk, FILE, [Saved::of(incarnation, Stage::Declared { before, last_term })])?;
     Ok(if disk.list("catalog")?.is_empty() { Declared::WithoutACopy } else { Declared::OnACopy })
 }
