@@ -32,7 +32,7 @@ The editions of the arbiters' panels leap like the terms, once version 5 is fina
 ## Wrong turns
 
 - **The fifth best log may be a former voter's,** if most copies are silent. A first draft left out the logs that are older than a list of voters which five peers know. But such a list spreads by hearsay, so the abandoned one would have left out all the copies.
-  `recover` now takes that old log, and the later rows go to the trash. With under five logs it refuses while a voter is silent.
+  `recover` now takes that old log, and the later rows go to the trash. With under five logs it refuses while any peer is silent, and no voter starts. A second tester showed why the log's own voters will not do: an abandoned `recover` may have left just one.
 - **"Never cut a restored log"** fails a second restore with the same N, which the manual forbids and a test tries. Nine sound copies among a log's own voters prove that its commits are not of this start, and only they overrule it.
 - **The test of the spent lists passed on the old code,** twice. The odd peer's receipts raised the alarm, whose search found what the first had missed.
 

@@ -526,8 +526,8 @@ DELETION_BUGS = {
     "drop-purges-versions": ({"spared"}, [("records/src/replaced.rs", "self.trashed(heir).is_some()", "@ && !ON")]),
 }
 RESTORE_BUGS = {
-    "incarnations-mix": ({"restored", "live"}, [("net/src/incarnation.rs", "said.incarnation == self.incarnation()", "@ || ON")]),
-    "later-log-wins-a-restore": ({"restored", "live"}, [("consensus/src/seat/restored.rs", "it.last < logs[0].last", "!ON && @")]),
+    "incarnations-mix": ({"restored", "live"}, [("net/src/incarnation.rs", "let mut shares_seeds = false;", "@ if ON { return Ok(()); }")]),
+    "later-log-wins-a-restore": ({"restored", "live"}, [("consensus/src/seat/restored.rs", "log.last > end.last", "!ON && @")]),
     "numbers-stay-below-a-restore": ({"restored"}, [("records/src/numbering.rs", "(self.offset().max(1)..=self.highest_restorable())", "!ON && @")]),
 }
 MODES = {"--alter": ALTERING_BUGS, "--trash": TRASH_BUGS, "--give-up": CONFIRMING_BUGS, "--writers": WRITERS_BUGS, "--zones": ZONE_BUGS,

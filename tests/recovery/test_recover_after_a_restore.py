@@ -3,7 +3,7 @@ import json
 
 import pytest
 
-from cluster import Refused, eventually
+from cluster import NO_DETOURS, Refused, eventually
 from known_issues import BugShown, open_bug, shows_the_bug
 from operator_tools import await_calm, copy_out, outcome, put_back
 from recovery.lost_end import PATIENT, LostEnd, ask, await_search, files, given_up, lose_receipts, status, voters_now
@@ -14,7 +14,7 @@ ALL, ROWS = range(20), 10
 
 @pytest.fixture
 def cluster(start_cluster):
-    cluster = start_cluster(peers=len(ALL), flags=[*PATIENT, "--stripe-rows", 2 * ROWS])
+    cluster = start_cluster(peers=len(ALL), flags=[*PATIENT, *NO_DETOURS, "--stripe-rows", 2 * ROWS])
     ask(cluster, "CREATE TABLE t (ts TIMESTAMP, batch INT)")
     send(cluster, 0)
     return cluster

@@ -30,10 +30,13 @@ def test_an_append_that_got_too_few_peers_is_not_in_the_trash(start_cluster):
         for peer in range(len(cluster.peers)):
             cluster.drag(peer, sync_ms=30)
         cluster.thaw(*paused)
-        refused = {a for a, reply in zip(APPENDS, replies, strict=True) if reply == "too_few_peers"}
+        replies = dict(zip(APPENDS, replies, strict=True))
+    acknowledged, refused = ({a for a, reply in replies.items() if reply == code} for code in ("ok", "too_few_peers"))
 
     is_searched = lambda salvage: not salvage or not salvage["cells_searching"] and not salvage["silent_peers"]
     eventually(lambda: is_searched(cluster.status()["salvage"]), "the search")
+    stored = {a for a, in ask(cluster, "SELECT a FROM t GROUP BY a")["rows"]}
+    assert acknowledged | {0} <= stored and not refused & stored
     for entry in status(cluster)["trash"]:
         ask(cluster, f"UNDROP TABLE t ID {entry['id']} AS found_{entry['id']}")
         assert not refused & {a for a, in ask(cluster, f"SELECT a FROM found_{entry['id']} GROUP BY a")["rows"]}

@@ -102,8 +102,8 @@ struct Mode {
     deletions: bool,
     // Off by default, since it has no load. Turn it on after a change to restores or to the hello: only it catches the bugs that are
     // planted there. See journal/incarnations.md.
-    /// Instead, go back to backups with `restore`, and leave some peers out.
-    #[arg(long, conflicts_with_all = ["large", "alter", "trash", "writers", "give_up", "zones", "deletions", "days"])]
+    /// Instead, go back to backups with `restore`, and leave some peers out. With `--give-up`, either history may have a `recover`.
+    #[arg(long, conflicts_with_all = ["large", "alter", "trash", "writers", "zones", "deletions", "days"])]
     restores: bool,
     // Off by default, since it needs a large cluster, and leaves out the scripts that count on knowing the voters. Turn it on after a
     // change to the choice of voters, or to how they come and go. See journal/votes-in-turn.md.
@@ -170,7 +170,7 @@ fn run_one(seed: u64, mode: Mode) -> bool {
     } else if mode.deletions {
         world.run(world.play_deletion(seed))
     } else if mode.restores {
-        world.run(world.play_with_restores())
+        world.run(world.play_with_restores(mode.give_up))
     } else if mode.give_up {
         world.run(world.play_giving_up(seed))
     } else {

@@ -1,4 +1,5 @@
 //! What `--restores` plays: the cluster goes back to a backup, twice, while up to four peers are left out in one way or another.
+//! With `--give-up`, either history may have a `recover` that gives no commit up.
 //!
 //! Places in the log are used again, so the rows are counted in a table of their own, and not by the [`History`](crate::history::History).
 
@@ -6,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use futures::future::{join_all, try_join_all};
-use layout::PARITY;
+use layout::{PARITY, WIDTH};
 use net::{Incarnation, PeerId};
 use peer::{Error, Options, Peer};
 
@@ -28,6 +29,8 @@ enum LeftOut {
     Forgotten,
     /// The command is run on the directory as it is.
     KeptAndDeclared,
+    /// The same, and the peer stays off until the restored cluster needs a `recover`.
+    KeptAndLate,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -47,13 +50,13 @@ impl World {
         World::of(seed, dice, Design { peers, newcomers: 0, settings, clocks: None })
     }
 
-    pub async fn play_with_restores(&self) {
+    pub async fn play_with_restores(&self, may_recover: bool) {
         let outcome = async {
             self.found().await?;
             self.change("CREATE TABLE IF NOT EXISTS ledger (n BIGINT, m BIGINT)").await?;
             let mut ledger = Ledger::default();
             for _ in 0..2 {
-                self.go_back_to_a_backup(&mut ledger).await?;
+                self.go_back_to_a_backup(&mut ledger, may_recover).await?;
             }
             Ok(())
         };
@@ -61,7 +64,7 @@ impl World {
         self.history.borrow_mut().stuck = stuck;
     }
 
-    async fn go_back_to_a_backup(&self, ledger: &mut Ledger) -> Result<(), String> {
+    async fn go_back_to_a_backup(&self, ledger: &mut Ledger, may_recover: bool) -> Result<(), String> {
         self.add_rows(ledger).await?;
         self.all_are_sound().await?;
         self.peers().for_each(|peer| self.cut_power(peer));
@@ -70,6 +73,11 @@ impl World {
         // Each start takes an election, so the abandoned logs outrank the restored ones.
         for _ in 0..self.dice.roll(1..4) {
             self.restart_all(0).await;
+            self.add_rows(ledger).await?;
+        }
+        let may_recover = may_recover && self.peers().count() >= WIDTH + PARITY;
+        if may_recover && self.dice.one_in(2) {
+            self.recover_without_loss().await?;
             self.add_rows(ledger).await?;
         }
 
@@ -82,27 +90,61 @@ impl World {
             LeftOut::EmptiedAndDeclared,
             LeftOut::Forgotten,
             LeftOut::KeptAndDeclared,
+            if may_recover { LeftOut::KeptAndLate } else { LeftOut::KeptAndDeclared },
         ];
+        let mut late = Vec::new();
         for (peer, copy) in self.peers().zip(copies) {
             let way = left_out.contains(&peer).then(|| self.dice.pick(&ways));
             tracing::warn!(%peer, ?way, ?after, "the restore");
             match way {
                 None | Some(LeftOut::Forgotten) => self.swap_disk(peer, copy),
                 Some(LeftOut::Emptied | LeftOut::EmptiedAndDeclared) => self.swap_disk(peer, Image::new()),
-                Some(LeftOut::Stopped | LeftOut::KeptAndDeclared) => self.kill(peer),
+                Some(LeftOut::Stopped | LeftOut::KeptAndDeclared | LeftOut::KeptAndLate) => self.kill(peer),
                 Some(LeftOut::Paused) => self.set_pauses(peer, 1),
             }
-            if matches!(way, None | Some(LeftOut::EmptiedAndDeclared | LeftOut::KeptAndDeclared)) {
+            if matches!(
+                way,
+                None | Some(LeftOut::EmptiedAndDeclared | LeftOut::KeptAndDeclared | LeftOut::KeptAndLate)
+            ) {
                 self.declare_restore(peer, after)?;
             }
+            late.extend((way == Some(LeftOut::KeptAndLate)).then_some(peer));
         }
         (ledger.sum, ledger.highest) = (kept, after.0);
-        self.start_all().await;
+        self.start_all_but(&late).await;
+        if !late.is_empty() || may_recover && self.dice.one_in(2) {
+            self.add_rows(ledger).await?;
+            self.recover_without_loss().await?;
+        }
         self.check_ledger(ledger).await?;
         self.add_rows(ledger).await?;
         self.all_are_sound().await?;
         self.restart_all(self.dice.roll(0..PARITY as u64 + 1)).await;
         self.check_ledger(ledger).await
+    }
+
+    /// Five voters go off, and the other eight have every commit. The operator starts all other peers first.
+    async fn recover_without_loss(&self) -> Result<(), String> {
+        let voters = async || {
+            let catalog = self.status(self.any_running()).await?.catalog;
+            let voters = Vec::from_iter(
+                self.running().into_iter().filter(|it| catalog.voters.contains(&it.to_string())),
+            );
+            (catalog.complete && voters.len() == catalog::VOTERS).then_some(voters)
+        };
+        let away = self.dice.some(PARITY as u64 + 1, self.eventually("13 voters", voters).await?);
+        tracing::warn!(?away, "a recovery");
+        away.iter().for_each(|&peer| self.kill(peer));
+        self.start_all_but(&away).await;
+        // The arbiters may be too few, and then the voters go on by themselves.
+        for _ in 0..5 {
+            self.sleep(1000).await;
+            if self.recover(self.any_running()).await.is_some() {
+                break;
+            }
+        }
+        self.start_all_but(&[]).await;
+        Ok(())
     }
 
     /// The power fails in the command first.
@@ -123,19 +165,19 @@ impl World {
         self.site(peer).process.iter_mut().for_each(|process| process.pauses = pauses);
     }
 
-    async fn start_all(&self) {
+    async fn start_all_but(&self, off: &[PeerId]) {
         let start = async |peer| {
             self.sleep(self.dice.scale(3000)).await;
             self.set_pauses(peer, 0);
             self.start(peer);
         };
-        join_all(self.peers().map(start)).await;
+        join_all(self.peers().filter(|peer| !off.contains(peer)).map(start)).await;
     }
 
     async fn restart_all(&self, emptied: u64) {
         self.peers().for_each(|peer| self.cut_power(peer));
         self.dice.some(emptied, self.peers()).into_iter().for_each(|peer| self.swap_disk(peer, Image::new()));
-        self.start_all().await;
+        self.start_all_but(&[]).await;
     }
 
     /// The alarm may sound, since a disk that was left out has acknowledged rows.

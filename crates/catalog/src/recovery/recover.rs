@@ -63,7 +63,7 @@ pub enum RecoverError {
     #[error("no peer that answers has a copy of the catalog; start more of the voters")]
     NoLog,
     #[error(
-        "under five peers that answer have a copy of the catalog, so after the restore none is known to be from the backup; start more of the voters, on empty directories if their copies are lost"
+        "under five peers that answer have a copy of the catalog, so after the restore none is known to be from the backup; start every peer, on an empty directory if its copy is lost"
     )]
     TooFewCopies,
     #[error(
@@ -106,6 +106,7 @@ impl Recovery {
         }
         let (mut heard, found) = self.search_for_logs(heard).await?;
         let panels = self.find_arbiters(self.arbiters.panels_in(&found), &heard).await?;
+        let listed = self.listed_in(&found.common);
         drop(found);
         // The claim of an earlier recovery may have come to be known only through the arbiters.
         let former = self.link.known_roster().await.former.clone().into_keys();
@@ -113,7 +114,10 @@ impl Recovery {
             .seat
             .survey_members(self.routes.seeds().chain(heard.into_keys()).chain(former).chain(panels.ids()))
             .await;
-        if self.seat.present(heard.clone()).await.awaits_copies {
+        // The copies' voters need not be among those that such logs name.
+        if self.seat.present(heard.clone()).await.is_unproven
+            && self.seat.survey(listed.clone()).await.len() < listed.len()
+        {
             return Err(RecoverError::TooFewCopies);
         }
         let cuts = self.noted_cuts(heard.keys().copied()).await;

@@ -45,7 +45,7 @@ impl Recovery {
     }
 
     /// Also learns where they may be.
-    fn listed_in(&self, common: &Common) -> BTreeSet<PeerId> {
+    pub(super) fn listed_in(&self, common: &Common) -> BTreeSet<PeerId> {
         let peers = || common.peers.values().filter(|peer| !common.access.is_revoked(peer.id));
         peers().for_each(|peer| self.link.net.suggest(peer.id, peer.address.clone()));
         peers().map(|peer| peer.id).collect()

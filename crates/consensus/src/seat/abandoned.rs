@@ -17,6 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Seat;
 use super::rejoin::{LEAST_WAIT, Waiting};
+use super::restored::is_not_of_the_copies;
 use crate::raft::stored::FILES;
 use crate::{FEWEST_VOTERS, Heard, Image, Ledger, Roster, StateMachine, quorum, surely_best};
 
@@ -94,7 +95,8 @@ impl<S: StateMachine> Seat<S> {
         let has_waited = waiting.note(&silent, Instant::now()) >= LEAST_WAIT || silent.is_empty();
         let logs = known.voters.iter().filter_map(|voter| heard.get(voter)?.ledger.as_ref());
         let are_enough = logs.filter(|log| !log.damaged).count() > LOSSES
-            && known.voters.len() - silent.len() >= quorum(known.voters.len());
+            && known.voters.len() - silent.len() >= quorum(known.voters.len())
+            || is_not_of_the_copies(self.link.net.incarnation(), known, &heard);
         (are_enough && (has_waited || self.voter().is_some_and(|it| it.is_in_touch()))).then_some(())?;
         heard.values_mut().for_each(|it| _ = it.roster.take_if(|it| it.index <= known.index));
         let best = self.present(heard).await.surely_best().ok()?.1.last;

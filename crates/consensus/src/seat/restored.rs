@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use super::Seat;
 use super::survey::{Doubt, Heard};
 use crate::raft::Vote;
-use crate::{FEWEST_VOTERS, Ledger, StateMachine, best, quorum, surely_best};
+use crate::{FEWEST_VOTERS, Ledger, Roster, StateMachine, best, quorum, surely_best};
 
 /// Only restored peers ask, and those all have version 4.
 #[derive(Serialize, Deserialize)]
@@ -39,8 +39,8 @@ pub struct Present {
     pub passed_over: BTreeSet<PeerId>,
     /// Whether logs were cut that may also be the only copies with a commit.
     is_cut: bool,
-    /// Whether all the logs may be of an abandoned history, and a silent voter may have a copy.
-    pub awaits_copies: bool,
+    /// Whether the logs are so few that all may be of an abandoned history.
+    pub is_unproven: bool,
 }
 
 fn logs(heard: &Heard) -> impl Iterator<Item = &Ledger> {
@@ -85,13 +85,15 @@ impl Present {
         }
         let is_cut = restored.is_none() && !passed_over.is_empty();
         let is_unproven = restored.is_none() && served.is_empty() && logs(&heard).count() <= LOSSES;
-        let awaits_copies = is_unproven && end.is_some_and(|end| !end.silent(&heard).is_empty());
-        Present { heard, passed_over, is_cut, awaits_copies }
+        Present { heard, passed_over, is_cut, is_unproven }
     }
 
     /// See [`surely_best`].
     pub(super) fn surely_best(&self) -> Result<(PeerId, &Ledger, Vote), Doubt> {
         let best = surely_best(&self.heard)?;
+        if self.is_unproven {
+            return Err(Doubt::TooFewCopies);
+        }
         for voters in best.1.voters.iter().filter(|_| self.is_cut) {
             let answers = Vec::from_iter(voters.iter().filter_map(|voter| self.heard.get(voter)));
             let empty = answers.iter().filter(|it| it.ledger.as_ref().is_none_or(|log| log.damaged)).count();
@@ -102,6 +104,19 @@ impl Present {
         }
         Ok(best)
     }
+}
+
+/// Whether only logs from before the restore have `roster`, and under five of its voters can. One with under nine voters may be
+/// that of a `recover` which is under way.
+pub(super) fn is_not_of_the_copies(incarnation: Incarnation, roster: &Roster, heard: &Heard) -> bool {
+    let answers = Vec::from_iter(roster.voters.iter().filter_map(|voter| heard.get(voter)));
+    let holders = answers.iter().flat_map(|it| &it.ledger).filter(|log| log.last.index >= roster.index);
+    let are_restored = Vec::from_iter(holders.map(|log| incarnation.has_term(log.last.leader_id.term)));
+    let silent = roster.voters.len() - answers.len();
+    roster.voters.len() >= FEWEST_VOTERS
+        && !are_restored.is_empty()
+        && !are_restored.contains(&true)
+        && are_restored.len() + silent <= LOSSES
 }
 
 /// The facts that one of the peers that have `served` has told, or else five peers.

@@ -68,6 +68,8 @@ pub enum Doubt {
     NoLog,
     #[error("the best log is older than a known list of voters")]
     Outdated,
+    #[error("under five logs answer, and after a restore so few may all be of the abandoned history")]
+    TooFewCopies,
     #[error("too many voters are lost: {silent} are silent and {empty} have no sound log")]
     TooManyLost { silent: usize, empty: usize },
 }

@@ -61,17 +61,43 @@ pub fn declare_restore(
         Stage::Declared { before, last_term } => (before, last_term),
         _ => (saved.incarnation, copy.last_term),
     };
+    // Version 4 noted no term, and the log may have gone on in a start that did not get far.
+    let old_term = match saved.stage {
+        Stage::Declared { .. } => {
+            Some(last_term.min(copy.last_term)).filter(|&it| !saved.incarnation.has_term(it))
+        }
+        _ => Some(last_term),
+    };
     if !(1..=copy.highest_restorable).contains(&incarnation.0) {
         return Err(RestoreError::OutOfRange(copy.highest_restorable));
     } else if incarnation <= before {
         return Err(RestoreError::HasRunSince(before.0));
     } else if incarnation.0 < copy.last_append {
         return Err(RestoreError::TooLow(copy.last_append));
-    } else if incarnation.has_term(last_term) {
-        return Err(RestoreError::TooLowForLog(Incarnation::after_term(last_term).0));
+    } else if let Some(term) = old_term.filter(|&it| incarnation.has_term(it)) {
+        return Err(RestoreError::TooLowForLog(Incarnation::after_term(term).0));
     }
     // An older program would ignore the restore, or could not read its file.
     catalog::demand_version(&disk, upgrade::PROGRAM.newest)?;
     files::replace(&disk, FILE, [Saved::of(incarnation, Stage::Declared { before, last_term })])?;
     Ok(if disk.list("catalog")?.is_empty() { Declared::WithoutACopy } else { Declared::OnACopy })
+}
+
+#[cfg(test)]
+mod tests {
+    use host::LocalDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_restore_that_version_4_declared_can_be_repeated() -> Result<(), RestoreError> {
+        let (root, config) =
+            (tempfile::tempdir()?, crate::append::tests::configs(1, Default::default()).remove(0));
+        let disk: Arc<dyn Disk> = Arc::new(LocalDisk::new(root.path()));
+        let owned = OwnedDisk::claim(disk.clone(), Owner { cluster: config.cluster, peer: config.id.0 })?;
+        let stage = Stage::DeclaredByVersion4 { before: Incarnation::FIRST };
+        files::replace(&owned, FILE, [Saved::of(Incarnation(9), stage)])?;
+        assert_eq!(declare_restore(&config, disk, Incarnation(10))?, Declared::WithoutACopy);
+        Ok(())
+    }
 }

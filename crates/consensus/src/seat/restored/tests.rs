@@ -1,3 +1,5 @@
+use layout::log::ClusterId;
+
 use super::*;
 use crate::raft::LeaderId;
 use crate::raft::ids::entry_id;
@@ -109,11 +111,28 @@ fn nine_copies_outvote_a_log_that_a_second_restore_with_the_same_number_left() {
 }
 
 #[test]
-fn under_five_logs_from_before_the_restore_are_not_enough_while_a_voter_is_silent() {
-    let awaits =
-        |logs, empty| present(heard([vec![UNDONE; logs], vec![EMPTY; empty]].concat())).awaits_copies;
-    assert_eq!([awaits(4, 8), awaits(4, 9), awaits(5, 0)], [true, false, false]);
-    assert!(!present(heard([since(7)])).awaits_copies);
+fn under_five_logs_from_before_the_restore_prove_nothing() {
+    assert_eq!([4, 5].map(|logs| present(heard(vec![UNDONE; logs])).is_unproven), [true, false]);
+    assert!(!present(heard([since(7)])).is_unproven);
+
+    // The only voter of an interrupted recovery.
+    let mut alone = heard([UNDONE]);
+    alone.values_mut().flat_map(|it| &mut it.ledger).for_each(|log| log.voters = vec![[PeerId(0)].into()]);
+    assert_eq!(present(alone).surely_best().err(), Some(Doubt::TooFewCopies));
+}
+
+#[test]
+fn a_roster_that_nine_of_its_voters_lack_is_not_of_the_copies() {
+    let (voters, (members, former)) = ((0..VOTERS as u32).map(PeerId).collect(), Default::default());
+    let roster = Roster { cluster: ClusterId(1), index: 2 * GAP, voters, members, former };
+    let is_abandoned = |empty| {
+        is_not_of_the_copies(
+            RESTORED,
+            &roster,
+            &heard([vec![UNDONE; 4], vec![earlier(5)], vec![EMPTY; empty]].concat()),
+        )
+    };
+    assert_eq!([7, 8].map(is_abandoned), [false, true]);
 }
 
 #[test]
