@@ -79,6 +79,22 @@ def test_a_restore_that_needs_recover_goes_on_from_the_copies(cluster, tmp_path)
     assert_has(cluster, [0])
 
 
+def test_four_logs_are_not_taken_for_the_copies_while_any_peer_is_silent(cluster):
+    """They may all be odd, and then the copies' voters are others than theirs."""
+    eventually(lambda: cluster.status()["peers"]["up"] == len(ALL), "all peers")
+    voters = voters_now(cluster)
+    LostEnd(cluster)  # It waits until four logs have all that.
+    silent, after = next(peer for peer in ALL if peer not in voters), above_all(cluster)
+    cluster.kill(*ALL)
+    for peer in set(ALL) - set(voters[1:5]):
+        for file in files(cluster, peer, "catalog/checkpoint") + files(cluster, peer, "catalog/log"):
+            file.unlink()
+    declare(cluster, ALL, after)
+    cluster.restart(*set(ALL) - {silent}, wait=False)
+    eventually(lambda: all(map(cluster.listens, cluster.healthy())), "the peers to start")
+    assert "under five peers" in cluster.command("recover", "--accept-loss", "--peer", cluster.peers[voters[1]]["http"], ok=False)
+
+
 @pytest.mark.parametrize("is_run_at_the_odd_peer", [False, True], ids=["at_another_peer", "at_the_odd_peer"])
 def test_rows_and_tokens_since_a_restore_outlast_an_odd_peer_that_starts_late(cluster, tmp_path, is_run_at_the_odd_peer):
     """The odd peer has the log of an undone recovery. It also has that one's 15 arbiters, of which five are away the second time."""
