@@ -9,7 +9,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from cluster import PATIENCE, eventually
+from cluster import NO_DETOURS, PATIENCE, eventually
 from installation import Tally, install  # noqa: F401
 
 
@@ -44,7 +44,7 @@ def test_five_voters_that_stop_together_leave_the_catalog_its_quorum(install):
 
 
 def test_a_rollout_in_batches_keeps_every_answer_and_every_fragment(install):
-    cluster = install(18, flags=["--stripe-rows", 100])
+    cluster = install(18, flags=["--stripe-rows", 100, *NO_DETOURS])
     tally = Tally(cluster)
     tally.add(times=3)
     eventually(lambda: not cluster.status()["stripes"]["unsealed"], "sealed stripes")
