@@ -88,7 +88,7 @@ impl Loss {
                  exporter send deltas or `flowEndReason`, or declare its `counts`"
             }
             Self::BeforeUpgrade => {
-                "flows that may have begun before version 4 was activated are stored without their final totals, since \
+                "flows that may have begun before the upgrade was activated are stored without their final totals, since \
                  an older listener may have counted those in part"
             }
             Self::Wrapped => {
