@@ -4,7 +4,7 @@ use aggregate::Job;
 use catalog::{Command, Outcome, Refusal, View};
 use futures::future::join_all;
 use host::Priority;
-use layout::{Labels, Schema, Snapshot, SqlView, Table, TableId};
+use layout::{Schema, Snapshot, SqlView, TableId};
 use rollup::Definition;
 use sql::{Alteration, Statement, Store, Target};
 
@@ -96,24 +96,39 @@ impl Peer {
         if_not_exists: bool,
     ) -> Result<Snapshot, Error> {
         let command = Command::CreateTable { name: name.clone(), schema: Box::new(schema.clone()) };
-        match self.change(asked, command).await? {
-            (snapshot, Outcome::Refused(Refusal::TableExists)) if if_not_exists => Ok(snapshot),
-            (_, Outcome::Refused(Refusal::TableExists)) => Err(name_taken(&name)),
-            (_, Outcome::Refused(Refusal::TooMany)) => Err(too_many_columns()),
-            (_, Outcome::Refused(refusal)) => Err(Error::BadSql(format!("cannot create {name}: {refusal}"))),
-            (snapshot, Outcome::Table(id)) if plain => {
-                let table = Table { id, name, schema, labels: Labels::default() };
-                self.declare_defaults(Asked { at: snapshot, ..asked }, &table).await;
-                Ok(snapshot)
+        let (peer, table) = (self.clone(), name.clone());
+        // A task of its own, so that the statement's time limit cannot part the table from its rollups.
+        let creation = tokio::spawn(async move {
+            let (at, outcome) = peer.change(asked, command).await?;
+            if plain && matches!(outcome, Outcome::Table(_) | Outcome::Refused(Refusal::TableExists)) {
+                peer.declare_defaults(Asked { at, ..asked }, &table, &schema).await;
             }
-            (snapshot, _) => Ok(snapshot),
+            Ok((at, outcome))
+        });
+        let (snapshot, outcome) = creation.await.unwrap_or(Err(Error::NoQuorum))?;
+        match outcome {
+            Outcome::Refused(Refusal::TableExists) if if_not_exists => Ok(snapshot),
+            Outcome::Refused(Refusal::TableExists) => Err(name_taken(&name)),
+            Outcome::Refused(Refusal::TooMany) => Err(too_many_columns()),
+            Outcome::Refused(refusal) => Err(Error::BadSql(format!("cannot create {name}: {refusal}"))),
+            _ => Ok(snapshot),
         }
     }
 
-    /// The table is there and right without its default rollups, so their failure is not the client's.
-    pub(crate) async fn declare_defaults(&self, made: Asked, table: &Table) {
-        let declare = |(name, definition)| self.declare(made, table.id, name, definition, true);
-        join_all(rollup::defaults(table).into_iter().map(declare)).await;
+    /// Gives the table of this name and schema the default rollups that it lacks. They take commits of their own, so the statement
+    /// that made it may have ended before them. Each is dated as the table is, so one that has been dropped since stays so.
+    ///
+    /// The table is there and right without them, so their failure is not the client's.
+    pub(crate) async fn declare_defaults(&self, asked: Asked, name: &str, schema: &Schema) {
+        let Ok(view) = self.0.catalog.view_at(asked.at, None).await else { return };
+        let Some(table) = view.table(name).filter(|table| table.schema == *schema) else { return };
+        let made = Asked { at: view.defined_since(table.id), ..asked };
+        if made.at <= asked.at {
+            let mut lacking = rollup::defaults(table);
+            lacking.retain(|(name, _)| view.rollups().all(|rollup| rollup.name != *name));
+            let declare = |(name, definition)| self.declare(made, table.id, name, definition, true);
+            join_all(lacking.into_iter().map(declare)).await;
+        }
     }
 
     pub(crate) async fn drop_table(

@@ -171,7 +171,10 @@ impl Peer {
         let Table { name, schema, .. } = table.clone();
         if request.view.table(&name).is_some() || request.view.sql_view(&name).is_some() {
             // The catalog notes that the table was wanted: a drop that was given up must not follow.
-            self.change(request.asked, Command::HasRelation { name: name.clone() }).await?;
+            let (at, _) = self.change(request.asked, Command::HasRelation { name: name.clone() }).await?;
+            if plain {
+                self.declare_defaults(Asked { at, ..request.asked }, &name, &schema).await;
+            }
             return Err(name_taken(&name));
         }
         let (rows, report) = self.rows_to_store(store, request, true).await?;
@@ -185,7 +188,8 @@ impl Peer {
         match self.append_in(&table, rows, &envelope).await {
             Ok(ack) => {
                 if plain {
-                    self.declare_defaults(Asked { at: ack.snapshot, ..request.asked }, &table).await;
+                    let made = Asked { at: ack.snapshot, ..request.asked };
+                    self.declare_defaults(made, &table.name, &table.schema).await;
                 }
                 Ok((ack, report))
             }
