@@ -82,7 +82,7 @@ impl Peer {
             TrashOrder::PurgeExpired { table } => {
                 purge(Purged::Expired(view.table(&table).ok_or(Error::UnknownTable(table))?.id))
             }
-            TrashOrder::PurgeTexts if view.gate().floor < format::V4 => return Ok(view.snapshot()),
+            TrashOrder::PurgeTexts if view.gate().floor < format::V5 => return Ok(view.snapshot()),
             TrashOrder::PurgeTexts => purge(Purged::Texts),
             TrashOrder::PurgeAll
                 if view.gate().floor < format::V5 && view.common().has_searched_since(asked.at) =>
@@ -103,7 +103,7 @@ impl Peer {
     /// command of its own. If that is cut short, the statement can be sent again.
     async fn purge_beside_a_search(&self, asked: Asked, view: &View) -> Result<Snapshot, Error> {
         let mut parts = view.common().parts_of_trash(asked.at, true);
-        parts.retain(|&part| part != Purged::Texts || view.gate().floor >= format::V4);
+        parts.retain(|&part| part != Purged::Texts || view.gate().floor >= format::V5);
         // Any other refusal than those that `change` reports says that the part has gone meanwhile.
         let purges =
             stream::iter(parts).map(|what| self.change(asked, Command::Purge { what, seen: asked.at }));
