@@ -2,7 +2,7 @@
 
 **Fixed.** An independent tester who worked from the manual alone shortened the retention of a summary that was one stripe. Status made the slip look harmless.
 
-**Cause.** Expired rows were counted only if their whole stripe had expired. The rows of folded stripes are rounded, also down.
+**Cause.** Expired rows were counted only if their whole stripe had expired. The rows of folded stripes are rounded, also down: each golden cluster had recorded 5,888 for 6,020 expired rows.
 
 **Fix.** `rows` is an upper bound. A stripe counts whole if it may have an expired row, and the most that rounding can have taken off is added. `shardcount status` says "up to". `stripes` still counts those whose room a purge frees.
 

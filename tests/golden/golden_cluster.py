@@ -203,6 +203,11 @@ def xxh3(content: bytes) -> int:
     return function(content, ctypes.c_size_t(len(content)))
 
 
+def without_counts_of_expired(trash: list[list[Any]]) -> list[list[Any]]:
+    """Versions up to 4 list too few expired rows."""
+    return [entry[:2] if entry[1] == "expired" else entry for entry in trash]
+
+
 def version_of(catalog_file: Path) -> int:
     return catalog_file.read_bytes()[STAMP + 12]
 

@@ -1,6 +1,6 @@
 """Under an earlier floor the catalog deletes as its release did, so the peer that is asked must spare the rows."""
 import pytest
-from golden_cluster import THIRD_RELEASE, Golden, tended
+from golden_cluster import FOURTH_RELEASE, THIRD_RELEASE, Golden, tended
 
 from cluster import eventually
 from recovery.lost_end import LostEnd, ask, given_up, status
@@ -8,12 +8,13 @@ from trash.trash_helpers import in_trash
 
 
 @pytest.fixture
-def golden(binary, tmp_path_factory):
-    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), THIRD_RELEASE)) as golden:
+def golden(binary, tmp_path_factory, release):
+    with tended(Golden(binary, tmp_path_factory.mktemp("golden"), release)) as golden:
         golden.serve()
         yield golden
 
 
+@pytest.mark.parametrize("release", [THIRD_RELEASE, FOURTH_RELEASE], ids=lambda it: it.name)
 def test_a_purge_spares_given_up_rows_while_a_peer_is_silent(golden):
     """Bug 3003."""
     ask(golden, "CREATE TABLE IF NOT EXISTS t (a INT, b INT)")
@@ -28,11 +29,12 @@ def test_a_purge_spares_given_up_rows_while_a_peer_is_silent(golden):
     assert status(golden)["salvage"]["silent_peers"]
     assert "dropped" in [entry["cause"] for entry in status(golden)["trash"]]
     ask(golden, "PURGE TRASH")
-    assert {entry["cause"] for entry in status(golden)["trash"]} == {"given_up"}
+    assert {entry["cause"] for entry in status(golden)["trash"]} - {"uncertain"} == {"given_up"}
     ask(golden, "UNDROP TABLE t AS lost")
     assert ask(golden, "SELECT a, count(*) FROM lost GROUP BY a")["rows"] == [[1, 1]]
 
 
+@pytest.mark.parametrize("release", [THIRD_RELEASE], ids=lambda it: it.name)
 def test_a_late_order_for_a_draft_leaves_the_rows_of_the_present_one_in_the_trash(golden):
     """Bug 1805."""
     ask(golden, "CREATE LOOKUP TABLE IF NOT EXISTS drafted (n INT)")

@@ -3,7 +3,7 @@ import json
 import time
 
 import pytest
-from golden_cluster import FOURTH_RELEASE, NEWEST, SECOND_RELEASE, VERSIONS, Golden, running_total, tended
+from golden_cluster import FOURTH_RELEASE, NEWEST, SECOND_RELEASE, VERSIONS, Golden, running_total, tended, without_counts_of_expired
 
 from cluster import eventually
 from listeners.datagrams import data, template
@@ -40,7 +40,10 @@ def test_old_snapshots_give_their_old_answers(golden, keys):
 
 
 def test_the_trash_the_zones_and_the_volumes_are_as_they_were_left(golden):
-    eventually(lambda: golden.trash() == golden.facts["trash"], "both cells to report their trash")
+    left = without_counts_of_expired(golden.facts["trash"])
+    eventually(lambda: without_counts_of_expired(golden.trash()) == left, "both cells to report their trash")
+    # Each such table of the capture has 6,020 expired rows.
+    eventually(lambda: all(6020 <= rows <= 6020 * 1.07 for _, cause, rows in golden.trash() if cause == "expired"), "all to be counted")
     assert golden.zones() == golden.facts["zones"]
     # The capture ended in a drain, which had unfolded its cell's stripes. They are folded again.
     [calm] = [cell for cell in golden.facts["cells"] if golden.facts["draining"] not in cell]

@@ -3,7 +3,7 @@ import json
 import time
 
 import pytest
-from golden_cluster import VERSIONS, Golden, running_total, tended
+from golden_cluster import VERSIONS, Golden, running_total, tended, without_counts_of_expired
 
 from cluster import PATIENCE, eventually
 from listeners.datagrams import DOMAIN, INTERVAL, data, template
@@ -35,7 +35,7 @@ def test_the_old_binary_reads_the_trash_the_listeners_files_and_the_log_after_a_
     rate = {DOMAIN: 1, INTERVAL: 10}
     report(1, template(10, 256, rate, 1), data(256, rate), template(10, 400, running_total(start, 0)))
     eventually(lambda: not golden.request("/v1/upgrade/revert", json.dumps({"version": previous}))["unaware"], "all to revert")
-    trash = golden.trash()
+    trash = without_counts_of_expired(golden.trash())
     golden.restarted[listener].terminate()
     golden.restarted[listener].wait(PATIENCE)
     golden.forget(listener)
@@ -43,7 +43,7 @@ def test_the_old_binary_reads_the_trash_the_listeners_files_and_the_log_after_a_
     golden.switch_to(BINARIES[previous])
     assert golden.gate() == (previous, previous)
     golden.check_answers()
-    eventually(lambda: golden.trash() == trash, "the same trash")
+    eventually(lambda: without_counts_of_expired(golden.trash()) == trash, "the same trash")
     golden.answer("UNDROP TABLE gone")
     assert {table: eventually(lambda table=table: append(table), "a reply") for table in replies} == replies
     assert [golden.answer(f"SELECT sum(n) FROM {table} WHERE n = 2")["rows"] for table in ("gone", "instants")] == [[[2]]] * 2
