@@ -26,6 +26,7 @@ use datafusion::physical_plan::{
 use expr::checkpoint;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
+use super::ties;
 use super::window::Window;
 use crate::SqlError;
 
@@ -150,7 +151,12 @@ impl ExecutionPlan for Guard {
             .map_ok(move |batch| stream::iter(slices(batch, most)).map(Result::Ok))
             .try_flatten()
             .map(move |batch: Result<_>| Ok(inspect(batch?)?));
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), in_turns(batches, self.limits.clone()))))
+        let batches = in_turns(batches, self.limits.clone());
+        let batches = match self.window.as_ref().and_then(Window::keys_of_ties) {
+            Some(keys) => ties::keep_together(batches, keys).boxed(),
+            None => batches.boxed(),
+        };
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), batches)))
     }
 }
 

@@ -15,6 +15,7 @@ mod series;
 mod shape;
 mod stable;
 mod stage;
+mod ties;
 mod unnest;
 mod window;
 mod yields;

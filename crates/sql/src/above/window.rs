@@ -39,6 +39,7 @@ pub(super) struct Window {
     listed_bytes: usize,
     partition_by: Vec<Arc<dyn PhysicalExpr>>,
     partitions: usize,
+    keys_of_ties: Option<Vec<Arc<dyn PhysicalExpr>>>,
     /// For what the operator will take in one go. The guards below and above it share this.
     room: Arc<Mutex<Option<Reservation>>>,
 }
@@ -76,6 +77,10 @@ impl Window {
         window.listed_bytes = LISTED_BYTES * lists;
         if window.keeps_all {
             window.partition_by = functions.first()?.partition_by().to_vec();
+        } else if let Some(function) = functions.iter().find(|it| is_range_before_row(it.get_window_frame()))
+        {
+            let order = function.order_by().iter().map(|key| key.expr.clone());
+            window.keys_of_ties = Some(function.partition_by().iter().cloned().chain(order).collect());
         }
         for function in functions {
             if !function.field().is_ok_and(|field| is_text(field.data_type())) {
@@ -90,6 +95,11 @@ impl Window {
             window.texts.push(TextFunction { arguments: function.expressions(), joins_rows, widest: 0 });
         }
         Some(window)
+    }
+
+    /// If rows that tie must [reach the operator together](super::ties), what tells them apart.
+    pub fn keys_of_ties(&self) -> Option<Vec<Arc<dyn PhysicalExpr>>> {
+        self.keys_of_ties.clone()
     }
 
     /// Fails if the results could be too large once the operator has this batch too.
@@ -134,6 +144,10 @@ impl Window {
     pub fn release(&self) {
         self.room.lock().expect("nothing panics under this lock").take();
     }
+}
+
+fn is_range_before_row(frame: &WindowFrame) -> bool {
+    frame.units == WindowFrameUnits::Range && matches!(frame.end_bound, WindowFrameBound::Preceding(_))
 }
 
 /// Whether the bound is sure to lie close to the current row.
