@@ -1,6 +1,7 @@
 //! The aggregates that are made from each group's distinct values. Those come to the root a page at a time, each once and
 //! with its whole count.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, Decimal128Array, StringArray, UInt32Array};
@@ -139,12 +140,24 @@ impl Recipe {
     /// Strings, intervals and decimals of many places have no words to make histograms of, so each distinct one comes here.
     pub(super) async fn quantile_of_frequencies(&self, page: Page<'_>, q: Fraction) -> Result<ArrayRef> {
         let tally = self.whole_tally(page).await?;
-        let values = tally.values.to_arrow(self.ty)?;
+        // Many groups may share one long string, so each value is written out once.
+        let (mut places, mut firsts) = (BTreeMap::new(), Vec::new());
+        for (entry, &word) in (0..).zip(tally.values.words.iter()) {
+            places.entry(word).or_insert_with(|| {
+                firsts.push(entry);
+                firsts.len() as u32 - 1
+            });
+        }
+        let values = tally.values.take(&firsts).to_arrow(self.ty)?;
         let sortable = comparable(&values)?;
         let rows = RowConverter::new(vec![SortField::new(sortable.data_type().clone())])?
             .convert_columns(&[sortable])?;
-        let entries: UInt32Array =
-            quantile_entries(&tally, page.partial.len(), q, &rows.iter().collect::<Vec<_>>()).collect();
-        Ok(arrow::compute::take(&values, &entries, None)?)
+        let order: Vec<_> = tally.values.words.iter().map(|word| rows.row(places[word] as usize)).collect();
+        let entries: Vec<_> = quantile_entries(&tally, page.partial.len(), q, &order).collect();
+        let chosen = Vec::from_iter(entries.iter().flatten().copied());
+        check_held(tally.values.take(&chosen).named_bytes())?;
+        let place = |entry: u32| places[&tally.values.words[entry as usize]];
+        let chosen: UInt32Array = entries.into_iter().map(|entry| entry.map(place)).collect();
+        Ok(arrow::compute::take(&values, &chosen, None)?)
     }
 }
