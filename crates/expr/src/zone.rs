@@ -134,8 +134,9 @@ impl Zone {
 
     /// The first and the last reading of each span that its clocks repeat, until the calendar has run through a whole cycle.
     pub fn repeats(&self) -> impl Iterator<Item = (Timestamp, Timestamp)> {
-        let end = within_reach(Timestamp((YEAR_2100 + FOUR_CENTURIES - 1) * SECOND));
-        self.0.preceding(end).filter_map(|change| {
+        let [start, end] =
+            [i64::MIN, (YEAR_2100 + FOUR_CENTURIES - 1) * SECOND].map(|it| within_reach(Timestamp(it)));
+        self.0.preceding(end).take_while(move |change| change.timestamp() >= start).filter_map(|change| {
             let moment = change.timestamp().as_microsecond();
             let (before, after) = (self.offset(Timestamp(moment - 1)), micros(change.offset()));
             (after < before).then_some((Timestamp(moment + after), Timestamp(moment + before - 1)))
@@ -155,10 +156,13 @@ pub fn is_utc(zone: &str) -> bool {
 /// The time from which a zone's offsets, and the moments when they change, are all multiples of `width`. From then on a
 /// bucket of that width in UTC is one in the zone too. Most zones began with odd minutes, and some still have them.
 pub fn aligned_since(zone: &str, width: i64) -> Option<i64> {
+    // Rules that are spelled out change the clocks twice in every year, at the same times of day.
+    let most = if Zone::is_posix(zone) && DAY % width == 0 { 2 } else { usize::MAX };
     let zone: Zone = zone.parse().ok()?;
     let end = Timestamp(YEAR_2100 * SECOND);
     let is_aligned = |moment: i64| moment % width == 0 && zone.offset(Timestamp(moment - 1)) % width == 0;
-    let mut changes = zone.0.preceding(within_reach(end)).map(|change| change.timestamp().as_microsecond());
+    let mut changes =
+        zone.0.preceding(within_reach(end)).take(most).map(|change| change.timestamp().as_microsecond());
     match changes.find(|&moment| !is_aligned(moment)) {
         _ if zone.offset(end) % width != 0 => None,
         // What happens in the last year happens in every year after it.
@@ -181,6 +185,8 @@ mod tests {
         assert_eq!(since("Africa/Monrovia", HOUR).unwrap(), "1972-01-07 01:00:00");
         assert_eq!(since("America/Caracas", HOUR).unwrap(), "2016-05-01 07:00:00");
         assert_eq!(since("Asia/Kathmandu", 15 * MINUTE).unwrap(), "1919-12-31 18:30:00");
+        assert_eq!(aligned_since("<CET>-1<CEST>,M3.5.0,M10.5.0/3", HOUR), Some(i64::MIN));
+        assert_eq!(aligned_since("<CET>-1<CEST>,M3.5.0/2:30,M10.5.0/3", HOUR), None);
         for (zone, width) in [("Europe/London", DAY), ("Asia/Kolkata", HOUR), ("Australia/Lord_Howe", HOUR)] {
             assert_eq!(since(zone, width), None, "{zone}");
         }
