@@ -10,6 +10,7 @@ use catalog::View;
 use expr::{Expr, Op, ValueType};
 use layout::{Snapshot, Table};
 
+use super::times::TimeFilters;
 use crate::error::Failure;
 use crate::plan::Span;
 use crate::protocol::Round;
@@ -19,7 +20,13 @@ pub(crate) fn horizon(view: &View, job: &Job, snapshot: Snapshot) -> Result<Opti
     let Some((retention, table)) = view.retention(job.table).zip(view.table_by_id(job.table)) else {
         return Ok(None);
     };
-    retention.horizon_for(snapshot, window(job, table))
+    match retention.horizon_for(snapshot, window(job, table)) {
+        // The job needs none of the rows that may be gone, just as if its range began after them.
+        Err(gone) if !TimeFilters::of(job, table.schema.time()).may_hold(Some(gone)) => {
+            retention.horizon_for(snapshot, Some((i64::MAX, i64::MAX)))
+        }
+        found => found,
+    }
 }
 
 fn window(job: &Job, table: &Table) -> Option<Span> {

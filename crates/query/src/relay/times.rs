@@ -40,8 +40,12 @@ impl<'a> TimeFilters<'a> {
     /// A stripe's span of time, and `None` for its rows with no time, unless they are ruled out.
     pub fn spans_of(&self, stripe: &Summary) -> impl Iterator<Item = Option<Span>> + use<'_> {
         let spans = stripe.time.map(Some).into_iter().chain(stripe.untimed.then_some(None));
-        spans
-            .filter(|&span| self.filters.iter().all(|it| !matches!(self.know(it, span), FALSE | Known::Null)))
+        spans.filter(|&span| self.may_hold(span))
+    }
+
+    /// For any row within a span, or else for one with no time.
+    pub fn may_hold(&self, span: Option<Span>) -> bool {
+        self.filters.iter().all(|it| !matches!(self.know(it, span), FALSE | Known::Null))
     }
 
     pub fn rule_out(&self, stripe: &Summary) -> bool {
