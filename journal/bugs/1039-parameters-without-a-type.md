@@ -6,6 +6,7 @@
 
 **Fix.** A time with an offset whose type the client did not declare is read alike, whether or not the statement was described. A series reads its text with all its digits before it picks a scale.
 The first fix described such arguments as `timestamptz`, as PostgreSQL does. A second tester showed that asyncpg then shifts naive times by its machine's zone, so it was undone.
+[3020](3020-instant-beside-date-bin.md) showed what that left, and brought the first fix back.
 
 **Cost.** None.
 

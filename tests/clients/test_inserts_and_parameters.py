@@ -58,7 +58,7 @@ def test_asyncpg_gets_the_month_and_day_that_it_names(cluster, monkeypatch, zone
     async def ask():
         host, port = cluster.peers[0]["postgres"].split(":")
         link = await asyncpg.connect(host=host, port=port, user="admin", password=cluster.token, database="shardcount")
-        row = await link.fetchrow("SELECT date_trunc('month', $1), date($2)", datetime.date(2027, 1, 1), datetime.datetime(2027, 1, 3))
+        row = await link.fetchrow("SELECT date_trunc('month', $1::TIMESTAMP), date($2::TIMESTAMP)", datetime.date(2027, 1, 1), datetime.datetime(2027, 1, 3))
         await link.close()
         return tuple(row)
 

@@ -45,14 +45,6 @@ pub struct Parameter {
     pub value: Value,
 }
 
-impl Parameter {
-    /// For one whose type its client did not declare. Whether a time's offset counts is then decided by what it meets.
-    pub fn leave_offset_open(&mut self) {
-        let has_offset = matches!(&self.value, Value::Text(text) if expr::without_offset(text).is_some());
-        self.ty.take_if(|ty| ty == "TIMESTAMP" && has_offset);
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Value {
     /// The statement is only to be described.

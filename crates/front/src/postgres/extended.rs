@@ -1,7 +1,7 @@
 //! The extended query protocol: prepared statements, and portals, which are statements with their parameters.
 //!
 //! A prepared statement is only its text. It is planned each time that it runs, with its parameters as constants, so no
-//! plan can outlive a table. A portal runs when it is first described or executed, and then holds its rows.
+//! plan can outlive a table. A query's portal runs when it is first described or executed, and then holds its rows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -35,8 +35,6 @@ const OVERHEAD_BYTES: usize = 64;
 struct Prepared {
     text: Arc<str>,
     parameter_types: Vec<u32>,
-    /// The places of the parameters that are written once, and have a type only because the statement was described.
-    guessed: BTreeSet<usize>,
     /// See [`Description::left_to_columns`].
     left_to_columns: BTreeSet<usize>,
     /// A digest of its columns, if the client was told them. It will read its rows by those.
@@ -258,7 +256,6 @@ impl Session<'_> {
         let statement = Prepared {
             text: text.into(),
             parameter_types,
-            guessed: BTreeSet::new(),
             left_to_columns: BTreeSet::new(),
             promised: None,
             announced: Arc::default(),
@@ -287,7 +284,6 @@ impl Session<'_> {
         let mut decoder = values::Decoder::default();
         let parameter = |(place, bytes)| decoder.parameter(types[place], sent_as.is_binary(place), bytes);
         let mut parameters = sent.into_iter().enumerate().map(parameter).collect::<Result<Vec<_>>>()?;
-        statement.guessed.iter().for_each(|&place| parameters[place].leave_offset_open());
         for (place, parameter) in parameters.iter_mut().enumerate() {
             parameter.ty.take_if(|_| statement.left_to_columns.contains(&place) && !sent_as.is_binary(place));
         }
@@ -312,10 +308,6 @@ impl Session<'_> {
     async fn describe_statement(&mut self, name: &str) -> Result<Option<Backend>> {
         let mut statement = self.kept.statement(name)?;
         let description = self.foresee(&statement.text, statement.unbound()?).await?;
-        let (types, repeated) =
-            (statement.parameter_types.iter().enumerate(), statement.repeated_without_type());
-        let open = types.filter(|&(place, &oid)| values::is_unspecified(oid) && !repeated.contains(&place));
-        statement.guessed.extend(open.map(|(place, _)| place));
         statement.left_to_columns.extend(&description.left_to_columns);
         fill_in_types(&mut statement.parameter_types, &description, |_| true);
         statement.promised = description.columns.as_deref().map(digest_of);
@@ -329,9 +321,17 @@ impl Session<'_> {
         let portal = self.kept.portals.get(name).ok_or_else(|| no_portal(name))?;
         if let Progress::Bound(statement, _) = &portal.progress {
             // Whatever changes something waits until it is executed.
-            let command = self.command(&statement.text)?;
-            if !matches!(command, Command::Query | Command::Show(_) | Command::Fetch { .. }) {
-                return Ok(None);
+            match self.command(&statement.text)? {
+                Command::Query | Command::Show(_) => {}
+                Command::Fetch { cursor, .. } => {
+                    let (statement, formats) = (statement.clone(), portal.formats.clone());
+                    let columns = &self.kept.cursor(&cursor)?.columns;
+                    return match statement.may_send(columns, true) {
+                        true => Ok(Some(rows::describe(columns, &formats))),
+                        false => Err(stale_statement()),
+                    };
+                }
+                _ => return Ok(None),
             }
         }
         let (outcome, portal) = self.take_outcome(name, true).await?;

@@ -21,8 +21,8 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::nodes::{Leaf, Nodes};
-use super::parameters::type_for_parameter;
 use super::scope::Scope;
+use super::wanted::type_for_parameter;
 use super::{Binder, unsupported, window, wrong};
 use crate::Mistake;
 use crate::context::as_binary;

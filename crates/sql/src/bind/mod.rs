@@ -19,6 +19,7 @@ mod spellings;
 mod stored;
 mod subtotals;
 mod views;
+mod wanted;
 mod window;
 
 use std::collections::BTreeSet;
@@ -109,12 +110,9 @@ impl Binder<'_> {
             SetExpr::Select(select) => self.select(*select, Vec::new(), scope),
             SetExpr::Query(query) => self.query_into(*query, scope, filling),
             SetExpr::Values(values) => self.values(values, scope, filling),
-            SetExpr::SetOperation { left, op, set_quantifier, right } => self.set_operation(
-                self.body(*left, scope, &[])?,
-                op,
-                set_quantifier,
-                self.body(*right, scope, &[])?,
-            ),
+            SetExpr::SetOperation { left, op, set_quantifier, right } => {
+                self.set_operation(self.sides(*left, *right, scope)?, op, set_quantifier)
+            }
             other => unsupported(other),
         }
     }

@@ -41,6 +41,18 @@ impl Nodes<'_> {
         // PostgreSQL comes to the parameters in a window's keys last, so those are made apart.
         let windows = RefCell::new(Vec::new());
         let down = |mut node| {
+            // It has typed those of the first comparison before it comes to the upper bound.
+            if let (Expr::Between(Between { expr, low, high, negated }), Some(_)) =
+                (&mut node, self.binder.unbound)
+            {
+                let within = self
+                    .binder
+                    .budget
+                    .copy(expr)?
+                    .gt_eq(take(&mut **low))
+                    .and(take(&mut **expr).lt_eq(take(&mut **high)));
+                node = if *negated { !within } else { within };
+            }
             if let Expr::WindowFunction(call) = &mut node {
                 let (mut partition, mut order) =
                     (take(&mut call.params.partition_by), take(&mut call.params.order_by));

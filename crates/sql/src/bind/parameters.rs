@@ -1,26 +1,27 @@
-//! Finds the types that parameters need, for a client that asks before it sends their values.
+//! Finds the types that parameters need, for a client that asks before it sends their values. [`super::wanted`] has the type
+//! that each use calls for, and here the uses of one parameter are reconciled.
 //!
 //! A client converts its values to the types that it is told, and cuts off the fraction of what it is told is an integer.
 //! So a parameter is an integer only where PostgreSQL's would be.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::{BinaryExpr, Expr, Operator, lit};
-use expr::{ValueType, argument_type};
+use datafusion::logical_expr::{Expr, lit};
+use datafusion::sql::sqlparser::ast;
+use expr::ValueType;
 use itertools::Itertools;
 use layout::Type;
 
 use super::nodes::Nodes;
+use super::select::bare;
+use super::wanted::NUMERIC;
 use super::{Binder, wrong};
 use crate::syntax::parameter_place;
-use crate::typing::{HUGEINT, Kind, TIMESTAMP, column_type};
-
-/// It stands for a `NUMERIC`, which takes its digits from its value.
-const NUMERIC: DataType = DataType::Decimal128(2, 1);
+use crate::typing::{HUGEINT, column_type};
 
 #[derive(Default)]
 pub(crate) struct Unbound {
@@ -32,12 +33,38 @@ pub(crate) struct Unbound {
     in_windows: RefCell<Vec<Use>>,
     /// The columns of a table that each fills by itself.
     filled: RefCell<BTreeMap<usize, Vec<Type>>>,
+    /// Those that were bound somewhere before they had a type.
+    were_open: RefCell<BTreeSet<usize>>,
+    /// Those beside which an interval is added or subtracted. They are intervals too, unless any other use makes them times.
+    shifted: RefCell<BTreeSet<usize>>,
 }
 
 /// The place of a parameter, and the type that one use of it calls for.
 pub(super) type Use = (usize, DataType);
 
 impl Binder<'_> {
+    /// The place of the parameter that this is, if the statement is described.
+    pub(super) fn parameter(&self, written: &ast::Expr) -> Option<usize> {
+        match (bare(written), self.unbound) {
+            (ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(name), .. }), Some(_)) => {
+                parameter_place(name)
+            }
+            _ => None,
+        }
+    }
+
+    /// Gives a parameter a value of the type that its place calls for, once that is known. Beside text it stays as it is.
+    pub(super) fn settle(&self, value: &mut Expr, place: usize, wanted: Option<&DataType>) -> Result<()> {
+        if let (Some(unbound), Some(ty)) = (self.unbound, wanted.filter(|ty| !ty.is_string())) {
+            *value = example(&unbound.call_for(place, ty))?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn has_type(&self, place: usize) -> bool {
+        self.unbound.is_some_and(|unbound| unbound.types.borrow().contains_key(&place))
+    }
+
     pub(super) fn count_uses(&self) -> usize {
         self.unbound.map_or(0, |unbound| unbound.uses.borrow().len())
     }
@@ -66,8 +93,26 @@ impl Binder<'_> {
     }
 }
 
-fn is_parameter(expr: &Expr) -> bool {
+pub(super) fn is_parameter(expr: &Expr) -> bool {
     matches!(expr, Expr::Placeholder(_))
+}
+
+pub(super) fn operands_of(node: &Expr) -> Result<Vec<&Expr>> {
+    let mut operands = Vec::new();
+    node.apply_children(|operand| {
+        operands.push(operand);
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    Ok(operands)
+}
+
+/// Any value of this type.
+fn example(ty: &DataType) -> Result<Expr> {
+    // It will be sent as a NUMERIC, and the columns must be described as they will be then.
+    // The type of `0.5` has no room for a 1.
+    let is_fraction = matches!(*ty, DataType::Decimal128(digits, places) if digits as i8 == places);
+    let ty = if *ty == HUGEINT || is_fraction { &NUMERIC } else { ty };
+    Ok(lit(if ty.is_numeric() { ScalarValue::new_one(ty)? } else { ScalarValue::try_from(ty)? }))
 }
 
 impl Unbound {
@@ -93,9 +138,13 @@ impl Unbound {
         typed
     }
 
-    /// What to bind the statement with again, if PostgreSQL would take a parameter for another number or another time.
+    /// What to bind the statement with again: if PostgreSQL would take a parameter for another number or another time, or if
+    /// one was bound before it had its type.
     pub fn corrected(&self) -> Option<Self> {
-        let types = self.types.borrow();
+        let mut types = self.types.borrow_mut();
+        for place in self.shifted.take() {
+            types.entry(place).or_insert(ValueType::Interval.arrow());
+        }
         // Of two with one key, the later stays.
         let mut firsts = BTreeMap::new();
         firsts.extend(self.uses.borrow().iter().rev().cloned());
@@ -104,6 +153,11 @@ impl Unbound {
             let ty = &types[place];
             first != ty && (first.is_numeric() && ty.is_numeric() || is_time(first) && is_time(ty))
         });
+        for place in self.were_open.take() {
+            if let Some(ty) = types.get(&place).filter(|ty| !ty.is_string()) {
+                firsts.entry(place).or_insert_with(|| ty.clone());
+            }
+        }
         (!firsts.is_empty()).then(|| Self { types: firsts.into(), ..Self::default() })
     }
 }
@@ -111,104 +165,47 @@ impl Unbound {
 impl Nodes<'_> {
     /// Gives each parameter among a node's operands a value of the type that its place calls for.
     pub(super) fn fill_operands(&self, node: Expr) -> Result<Expr> {
-        let mut operands = Vec::new();
-        node.apply_children(|operand| {
-            operands.push(operand);
-            Ok(TreeNodeRecursion::Continue)
-        })?;
-        if !operands.iter().any(|operand| is_parameter(operand)) {
+        // Those that have a type already have a say in that of the others.
+        let node = self.fill_chosen(node, |parameter| self.lacks_type(parameter).is_none())?;
+        match self.shifted_parameter(&node)? {
+            Some(place) if let Some(unbound) = self.binder.unbound => {
+                unbound.shifted.borrow_mut().insert(place);
+                unbound.were_open.borrow_mut().insert(place);
+                Ok(lit(ScalarValue::Null))
+            }
+            _ => self.fill_chosen(node, |_| true),
+        }
+    }
+
+    /// The place of a parameter that has no type yet.
+    fn lacks_type(&self, operand: &Expr) -> Option<usize> {
+        let Expr::Placeholder(parameter) = operand else { return None };
+        parameter_place(&parameter.id).filter(|&place| !self.binder.has_type(place))
+    }
+
+    /// If the node is such a parameter, plus or minus an interval.
+    fn shifted_parameter(&self, node: &Expr) -> Result<Option<usize>> {
+        let Expr::ScalarFunction(call) = node else { return Ok(None) };
+        let (("+" | "-", [parameter @ Expr::Placeholder(_), other]) | ("+", [other, parameter])) =
+            (call.name(), &call.args[..])
+        else {
+            return Ok(None);
+        };
+        let Some(place) = self.lacks_type(parameter) else { return Ok(None) };
+        Ok(matches!(self.type_of(other)?, DataType::Interval(_)).then_some(place))
+    }
+
+    fn fill_chosen(&self, node: Expr, is_chosen: impl Fn(&Expr) -> bool) -> Result<Expr> {
+        let is_filled = |operand: &Expr| is_parameter(operand) && is_chosen(operand);
+        if !operands_of(&node)?.into_iter().any(is_filled) {
             return Ok(node);
         }
-        let mut wanted = self.wanted_by(&node, &operands)?.into_iter();
-        Ok(node
-            .map_children(|operand| {
-                self.fill(operand, wanted.next().flatten().as_ref()).map(Transformed::yes)
-            })?
-            .data)
-    }
-
-    /// For each of its operands in turn. Where it is `None`, a parameter is text, unless another use says otherwise.
-    fn wanted_by(&self, node: &Expr, operands: &[&Expr]) -> Result<Vec<Option<DataType>>> {
-        let all = |ty: Option<DataType>| vec![ty; operands.len()];
-        let second = |ty| vec![None, Some(ty)];
-        Ok(match node {
-            Expr::Cast(cast) => all(Some(cast.field.data_type().clone())),
-            Expr::Not(_) => all(Some(DataType::Boolean)),
-            Expr::Negative(_) => all(Some(DataType::Float64)),
-            Expr::Like(_) | Expr::BinaryExpr(BinaryExpr { op: Operator::StringConcat, .. }) => {
-                all(Some(DataType::Utf8))
-            }
-            Expr::BinaryExpr(BinaryExpr { op: Operator::Modulo, .. }) => {
-                all(self.type_among(operands)?.map(|ty| if ty == DataType::Float64 { NUMERIC } else { ty }))
-            }
-            Expr::BinaryExpr(both) if both.op.negate().is_none() => all(self.type_among(operands)?),
-            Expr::BinaryExpr(_) | Expr::InList(_) => all(self.type_beside(operands, true)?),
-            Expr::Case(case) => {
-                let (tests, values): (Vec<_>, Vec<_>) =
-                    case.when_then_expr.iter().map(|(a, b)| (&**a, &**b)).unzip();
-                let test = match case.expr.as_deref() {
-                    Some(subject) => self.type_among(&[&[subject], &tests[..]].concat())?,
-                    None => Some(DataType::Boolean),
-                };
-                let values: Vec<_> = values.into_iter().chain(case.else_expr.as_deref()).collect();
-                let value = self.type_among(&values)?;
-                let arms = tests.iter().flat_map(|_| [test.clone(), value.clone()]);
-                case.expr.iter().map(|_| test.clone()).chain(arms).chain([value.clone()]).collect()
-            }
-            Expr::ScalarFunction(call) => match call.name() {
-                "numeric" | "trim_scale" => all(Some(NUMERIC)),
-                "power" | "log" if self.type_among(operands)? == Some(NUMERIC) => all(Some(NUMERIC)),
-                "timezone" => second(ValueType::timestamptz()),
-                "coalesce" | "nvl" | "nullif" | "greatest" | "least" => all(self.type_among(operands)?),
-                "+" if self.type_among(operands)? == Some(TIMESTAMP) => {
-                    all(Some(ValueType::Interval.arrow()))
-                }
-                "-" => all(self.type_among(operands)?.filter(|ty| matches!(ty, DataType::Timestamp(..)))),
-                "*" if self.type_among(operands)? == Some(ValueType::Interval.arrow()) => {
-                    all(Some(DataType::Float64))
-                }
-                "width_bucket"
-                    if operands.len() == 4 && self.type_among(&operands[..3])? == Some(NUMERIC) =>
-                {
-                    vec![Some(NUMERIC), Some(NUMERIC), Some(NUMERIC), Some(DataType::Int32)]
-                }
-                name if name.starts_with(char::is_alphabetic) => {
-                    let argument = |place| argument_type(name, place, operands.len()).map(|ty| ty.arrow());
-                    (0..operands.len()).map(argument).collect()
-                }
-                _ => all(None),
-            },
-            // The fraction of a quantile.
-            Expr::AggregateFunction(call) if call.func.name().contains("ntile") => {
-                all(Some(DataType::Float64))
-            }
-            Expr::AggregateFunction(call) if call.func.name() == "approx_top_k" => second(DataType::Int32),
-            Expr::WindowFunction(call) => match call.fun.name() {
-                "ntile" => vec![Some(DataType::Int32)],
-                "lag" | "lead" | "nth_value" => {
-                    vec![None, Some(DataType::Int32), self.type_among(&operands[..1])?]
-                }
-                _ => all(None),
-            },
-            _ => all(None),
-        })
-    }
-
-    /// The type for a parameter that is computed with these, or chosen among them.
-    fn type_among(&self, values: &[&Expr]) -> Result<Option<DataType>> {
-        self.type_beside(values, false)
-    }
-
-    fn type_beside(&self, values: &[&Expr], is_compared: bool) -> Result<Option<DataType>> {
-        let mut known = Vec::new();
-        for value in values.iter().rev().filter(|value| !is_parameter(value)) {
-            let kind = Kind::of(value, self.typer.schema)?.filter(Kind::is_number);
-            known.push((kind, type_for_parameter(&self.type_of(value)?, kind, is_compared)));
-        }
-        let rank = |(kind, ty): &(_, DataType)| {
-            (*kind, !ty.is_string(), ty.primitive_width(), *ty == ValueType::timestamptz())
+        let mut wanted = self.wanted_by(&node)?.into_iter();
+        let fill = |operand| match (is_filled(&operand), wanted.next().flatten()) {
+            (true, ty) => self.fill(operand, ty.as_ref()).map(Transformed::yes),
+            (false, _) => Ok(Transformed::no(operand)),
         };
-        Ok(known.into_iter().filter(|(_, ty)| !ty.is_null()).max_by_key(rank).map(|(_, ty)| ty))
+        Ok(node.map_children(fill)?.data)
     }
 
     pub(super) fn fill(&self, expr: Expr, wanted: Option<&DataType>) -> Result<Expr> {
@@ -216,26 +213,13 @@ impl Nodes<'_> {
         let (Some(unbound), Some(place)) = (self.binder.unbound, parameter_place(&parameter.id)) else {
             return wrong(format!("{} has no value", parameter.id));
         };
-        let ty = &match wanted.filter(|ty| !ty.is_null()) {
-            Some(ty) => unbound.call_for(place, ty),
-            None => unbound.types.borrow().get(&place).cloned().unwrap_or(DataType::Utf8),
+        let ty = match wanted.filter(|ty| !ty.is_null()) {
+            Some(ty) => Some(unbound.call_for(place, ty)),
+            None => unbound.types.borrow().get(&place).cloned(),
         };
-        // It will be sent as a NUMERIC, and the columns must be described as they will be then.
-        // The type of `0.5` has no room for a 1.
-        let is_fraction = matches!(*ty, DataType::Decimal128(digits, places) if digits as i8 == places);
-        let ty = if *ty == HUGEINT || is_fraction { &NUMERIC } else { ty };
-        Ok(lit(if ty.is_numeric() { ScalarValue::new_one(ty)? } else { ScalarValue::try_from(ty)? }))
-    }
-}
-
-/// The type for a parameter beside a value of this type and kind. An `int` that is held as a `BIGINT` may be as large
-/// as one, and so may what it is compared with.
-pub(super) fn type_for_parameter(ty: &DataType, kind: Option<Kind>, is_compared: bool) -> DataType {
-    match kind {
-        Some(Kind::Int) if *ty == DataType::Int64 && !is_compared => DataType::Int32,
-        None | Some(Kind::Int | Kind::Local | Kind::Utc) => ty.clone(),
-        Some(Kind::BigInt) => DataType::Int64,
-        Some(Kind::Double) => DataType::Float64,
-        Some(_) => NUMERIC,
+        if ty.is_none() {
+            unbound.were_open.borrow_mut().insert(place);
+        }
+        example(&ty.unwrap_or(DataType::Utf8))
     }
 }

@@ -13,11 +13,12 @@ use expr::ValueType;
 
 use super::from::Relation;
 use super::scope::Scope;
+use super::wanted::{time_among, wanted_by_series};
 use super::{Binder, outputs, unsupported, wrong};
 use crate::above::Series;
 use crate::algebra;
 use crate::syntax::folded;
-use crate::typing::{Kind, NUMERIC, TIMESTAMP, fold_all, is_instant, marked, read_literal};
+use crate::typing::{Kind, NUMERIC, fold_all, is_instant, marked, read_literal};
 
 const NAME: &str = "generate_series";
 
@@ -59,13 +60,12 @@ impl Binder<'_> {
         if !is_series(&name) {
             return unsupported(format!("the table function {name}"));
         }
-        let bind = |argument| match argument {
-            FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => {
-                self.row_expr(value, &scope.inner(Vec::new()), NAME)
-            }
+        let plain = |argument| match argument {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Ok(value),
             other => unsupported(format!("the argument {other}")),
         };
-        let mut arguments = arguments.into_iter().map(bind).collect::<Result<Vec<_>>>()?;
+        let arguments = arguments.into_iter().map(plain).collect::<Result<_>>()?;
+        let mut arguments = self.series_arguments(arguments, &scope.inner(Vec::new()))?;
         match arguments.len() {
             2 => arguments.push(lit(1i32)),
             3 => {}
@@ -103,14 +103,37 @@ impl Binder<'_> {
         let column = alias.map_or(NAME.into(), |alias| folded(&alias.name));
         Ok(Relation::new(values, Some(NAME), vec![column]))
     }
+
+    /// A parameter among them gets the type that the others call for.
+    fn series_arguments(&self, written: Vec<ast::Expr>, scope: &Scope) -> Result<Vec<Expr>> {
+        let places: Vec<_> = written.iter().map(|it| self.parameter(it)).collect();
+        let mut arguments = Vec::new();
+        for (value, place) in written.into_iter().zip(&places) {
+            arguments.push(if place.is_some() {
+                lit(ScalarValue::Null)
+            } else {
+                self.row_expr(value, scope, NAME)?
+            });
+        }
+        // Those that have a type already have a say in that of the others.
+        let (typed, open): (Vec<_>, Vec<_>) = (places.into_iter().enumerate())
+            .filter_map(|(argument, place)| Some((argument, place?)))
+            .partition(|&(_, place)| self.has_type(place));
+        for parameters in [typed, open].into_iter().filter(|parameters| !parameters.is_empty()) {
+            let wanted = wanted_by_series(&arguments)?;
+            for (argument, place) in parameters {
+                self.settle(&mut arguments[argument], place, wanted.get(argument))?;
+            }
+        }
+        Ok(arguments)
+    }
 }
 
 /// The types in which a start, a stop and a step of these types are taken. Strings take the type of the others.
 fn types(written: &[&DataType]) -> Result<[DataType; 3]> {
     let known: Vec<_> = written.iter().copied().filter(|ty| !ty.is_string() && !ty.is_null()).collect();
     if !written[2].is_numeric() && known.iter().all(|ty| ty.is_temporal()) {
-        let is_local = known.contains(&&TIMESTAMP) && !known.contains(&&ValueType::timestamptz());
-        let time = if is_local { TIMESTAMP } else { ValueType::timestamptz() };
+        let time = time_among(&known.into_iter().cloned().collect::<Vec<_>>());
         return Ok([time.clone(), time, ValueType::Interval.arrow()]);
     }
     let wider = |so_far: DataType, ty: &DataType| match (so_far, ty) {

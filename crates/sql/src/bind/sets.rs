@@ -2,23 +2,60 @@
 
 use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
-use datafusion::sql::sqlparser::ast::{self, SetOperator, SetQuantifier};
+use datafusion::sql::sqlparser::ast::{self, SelectItem, SetExpr, SetOperator, SetQuantifier};
 use itertools::Itertools;
 
 use super::scope::Scope;
 use super::stored::Filling;
+use super::wanted::type_beside;
 use super::{Binder, outputs, unsupported, wrong};
 use crate::algebra;
 use crate::functions::named;
 use crate::typing::{Kind, constants, marked, union_of_queries};
 
 impl Binder<'_> {
+    /// The two sides of a set operation. A parameter that one selects gets the type of the other's column.
+    pub(super) fn sides(&self, left: SetExpr, right: SetExpr, scope: &Scope) -> Result<[LogicalPlan; 2]> {
+        let parameters = [&left, &right].map(|side| self.selected_parameters(side));
+        let mut sides = [self.body(left, scope, &[])?, self.body(right, scope, &[])?];
+        for (side, parameters) in parameters.into_iter().enumerate() {
+            if parameters.iter().all(Option::is_none) {
+                continue;
+            }
+            let (mut own, other) = (outputs(&sides[side]), &sides[1 - side]);
+            for ((place, (_, value)), (_, column)) in parameters.into_iter().zip(&mut own).zip(outputs(other))
+            {
+                if let Some(place) = place {
+                    self.settle(value, place, type_beside(&[&column], other.schema(), false)?.as_ref())?;
+                }
+            }
+            sides[side] = self.project(sides[side].clone(), own)?;
+        }
+        Ok(sides)
+    }
+
+    /// For each of its columns up to a `*`, the parameter that it is.
+    fn selected_parameters(&self, side: &SetExpr) -> Vec<Option<usize>> {
+        let value = |item: &_| match item {
+            SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
+                Some(self.parameter(expr))
+            }
+            _ => None,
+        };
+        match side {
+            SetExpr::Select(select) if self.unbound.is_some() => {
+                select.projection.iter().map_while(value).collect()
+            }
+            SetExpr::Query(query) => self.selected_parameters(&query.body),
+            _ => Vec::new(),
+        }
+    }
+
     pub(super) fn set_operation(
         &self,
-        left: LogicalPlan,
+        [left, right]: [LogicalPlan; 2],
         op: SetOperator,
         quantifier: SetQuantifier,
-        right: LogicalPlan,
     ) -> Result<LogicalPlan> {
         let all = match quantifier {
             SetQuantifier::All => true,
@@ -71,9 +108,24 @@ impl Binder<'_> {
         let row = |row: ast::Parens<Vec<_>>| -> Result<Vec<_>> {
             row.content.into_iter().map(|value| self.row_expr(value, scope, "VALUES")).collect()
         };
+        let parameters =
+            |row: &ast::Parens<Vec<_>>| row.content.iter().map(|it| self.parameter(it)).collect();
+        let parameters: Vec<Vec<_>> = values.rows.iter().map(parameters).collect();
         let mut rows = values.rows.into_iter().map(row).collect::<Result<Vec<_>>>()?;
         if !rows.iter().map(Vec::len).all_equal() {
             return wrong("all rows of VALUES must have the same length");
+        }
+        for column in (filling.len()..rows[0].len()).filter(|_| self.unbound.is_some()) {
+            let others = rows.iter().zip(&parameters).filter(|(_, places)| places[column].is_none());
+            let wanted = type_beside(
+                &others.map(|(row, _)| &row[column]).collect_vec(),
+                DFSchema::empty_ref(),
+                false,
+            )?;
+            for (row, places) in rows.iter_mut().zip(&parameters) {
+                places[column]
+                    .map_or(Ok(()), |place| self.settle(&mut row[column], place, wanted.as_ref()))?;
+            }
         }
         self.keep_apart(&mut rows, filling)?;
         for place in 0..rows[0].len() {
