@@ -96,3 +96,20 @@ def test_buckets_that_are_never_neighbours_are_not_joined(cluster, console):
         assert console.chart()[2][0][1] == heights and is_joined(console), bucket
     console.run("SELECT ts, sum(bytes) FROM sparse GROUP BY 1")
     assert console.chart()[2][0][1] == joined and not is_joined(console)
+
+
+def test_buckets_in_a_filter_say_nothing_of_the_answers(cluster, console):
+    cluster.ask("CREATE TABLE gappy (ts TIMESTAMP, bytes INT)")
+    cluster.deliver("gappy", "ts,bytes\n" + "".join(f"2027-01-04 {hour:02}:00,5\n" for hour in (5, 7, 9)))
+    cluster.ask("CREATE VIEW hourly AS SELECT date_trunc('hour', ts) AS hour, sum(bytes) AS total FROM gappy GROUP BY 1")
+    console.run("SELECT hour, total FROM hourly WHERE hour >= date_trunc('day', TIMESTAMP '2027-01-04 12:00')")
+    assert not is_joined(console)
+
+
+def test_a_local_time_has_no_z_and_an_axis_of_instants_names_its_zone(console):
+    hours = "FROM generate_series(TIMESTAMPTZ '2027-01-03 15:00Z', '2027-01-03 16:00Z', INTERVAL '1 hour') AS t ORDER BY 1"
+    title = """import("./console/vendor/libraries.min.js").then(({ Chart }) =>
+        arguments[0](Chart.getChart(document.querySelector("canvas")).options.scales.x.title.text))"""
+    assert console.run(f"SELECT local_time('Asia/Tokyo', t), 5 {hours}")[0] == ["2027-01-04T00:00:00", "5"]
+    assert console.run(f"SELECT t, 5 {hours}")[0] == ["2027-01-03T15:00:00Z", "5"]
+    assert console.driver.execute_async_script(title) == "UTC"

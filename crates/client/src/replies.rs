@@ -60,6 +60,9 @@ pub struct Column {
     #[serde(rename = "type")]
     pub ty: String,
     pub bound: Option<Bound>,
+    /// Whether it is a `TIMESTAMP` whose `Z` does not mean UTC.
+    #[serde(default)]
+    pub local: bool,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -20,20 +20,9 @@ export async function request(path, options = {}) {
   throw Object.assign(new Error(`${reply.error.code}: ${reply.error.message}${ranges.join("")}`), { status: response.status });
 }
 
-/** Whether a statement surely changes nothing. */
-export const isQuery = (sql) => /^(\s|\(|--.*\n|\/\*((?!\/\*|\*\/)[^])*\*\/)*(select|with|explain)\b/i.test(sql);
-
-/** Aborting the signal hangs up, which stops the query on every peer. */
-export async function ask(sql, { signal, ...keys } = {}) {
-  const send = () => request("v1/sql", { method: "POST", body: JSON.stringify({ sql, timeout_ms: TIMEOUT_MS, ...keys }), signal });
-  if (isQuery(sql)) return send();
-  // If a connection breaks, the browser sends its request again without a word. The ticket makes that copy harmless.
-  const [id] = crypto.getRandomValues(new BigUint64Array(1));
-  keys.once = { id: Number(id >> 11n), after: (await ask("SELECT 1", { signal })).snapshot };
-  return send().catch((error) => {
-    throw signal?.aborted ? new Error("Stopped waiting. A change may have taken effect or may yet, so look before you send it again.") : error;
-  });
-}
+/** Aborting the signal hangs up, which stops the query on every peer. A change goes through `change.js`. */
+export const ask = (sql, { signal, ...keys } = {}) =>
+  request("v1/sql", { method: "POST", body: JSON.stringify({ sql, timeout_ms: TIMEOUT_MS, ...keys }), signal });
 
 /** A sum may have 38 digits, and a JavaScript number holds 15. */
 function keepDigits(_key, value, context) {

@@ -1,7 +1,7 @@
 // An answer as a chart: lines over time, or else bars.
 
 import { clipped, html, number } from "./dom.js";
-import { bucketWidthIn, isGroupedBy } from "./statement.js";
+import { meaningsOf } from "./statement.js";
 import { boundOf, isNumeric } from "./table.js";
 import * as library from "./vendor/libraries.min.js";
 import { UTC, clocksOf } from "./zone.js";
@@ -25,17 +25,21 @@ export function disposeChart() {
 }
 
 /** Null if there is nothing to draw. */
-export function chartOf({ columns, rows, sql, zone }, tables) {
-  const keys = keysOf(columns, rows.slice(0, MAX_POINTS), (name) => isGroupedBy(sql, name, tables));
+export function chartOf({ columns, rows, sql, zone }) {
+  const meanings = meaningsOf(sql, columns);
+  const keys = keysOf(columns, rows.slice(0, MAX_POINTS), meanings);
   const measures = [...columns.keys()].filter((place) => isNumeric(columns[place]) && !keys.includes(place));
   if (rows.length < 2 || measures.length === 0) return null;
   const time = keys.find((place) => ["TIMESTAMP", "TIMESTAMPTZ", "DATE"].includes(columns[place].type));
-  const width = bucketWidthIn(sql) ?? (columns[time]?.type === "DATE" ? DAY : undefined);
-  const clocks = clocksOf(columns[time]?.type === "TIMESTAMPTZ" ? zone : UTC);
+  const width = meanings[time]?.width ?? (columns[time]?.type === "DATE" ? DAY : undefined);
+  // Any other time may be a local one, of any zone.
+  const isInstant = columns[time]?.type === "TIMESTAMPTZ";
+  const clocks = isInstant ? clocksOf(zone) : (moment) => ({ ...clocksOf(UTC)(moment), offset: "" });
   const canvas = html("canvas", { role: "img", "aria-label": "The answer as a chart" });
   const note = html("span", { class: "hint" });
   const draw = (measure) => {
     const { drawn, ...chart } = time === undefined ? bars(rows, keys, measure) : lines(rows, keys, time, measure, width, clocks);
+    if (isInstant) chart.x.title = { display: true, text: zone };
     const omission = drawn < rows.length && `${number(drawn)} of ${number(rows.length)} rows are drawn`;
     note.textContent = [boundOf(columns[measure]), omission].filter(Boolean).join("; ");
     disposeChart();
@@ -48,11 +52,11 @@ export function chartOf({ columns, rows, sql, zone }, tables) {
   return card;
 }
 
-/** An answer does not say what it was grouped by. So take what cannot be a measure, and the fewest first numbers that tell its rows apart. */
-function keysOf(columns, rows, isGrouped) {
+/** An answer does not say what it was grouped by. So take what its statement names or cannot be a measure, and the fewest first numbers that tell its rows apart. */
+function keysOf(columns, rows, meanings) {
   const places = [...columns.keys()];
   const numbers = places.filter((place) => isNumeric(columns[place]));
-  const computed = numbers.filter((place) => !isGrouped(columns[place].name));
+  const computed = numbers.filter((place) => !meanings[place].isKey);
   const measures = computed.length > 0 ? computed : numbers;
   const keys = () => places.filter((place) => !measures.includes(place));
   const areDistinct = (some) => new Set(rows.map((row) => JSON.stringify(some.map((place) => String(row[place]))))).size === rows.length;

@@ -1,6 +1,7 @@
 // Signing in, and switching between the two pages.
 
 import { request, token } from "./api.js";
+import { forgetChanges } from "./change.js";
 import { byId } from "./dom.js";
 import { forgetWriting } from "./history.js";
 import { watchCluster } from "./map.js";
@@ -40,7 +41,7 @@ function showPage() {
 }
 
 addEventListener("unauthorized", (event) => signOut(event.detail));
-byId("sign-out").addEventListener("click", () => (forgetWriting(), signOut("")));
+byId("sign-out").addEventListener("click", () => (forgetWriting(), forgetChanges(), signOut("")));
 byId("sign-in").addEventListener("submit", (event) => {
   event.preventDefault();
   if (token.get()) return;

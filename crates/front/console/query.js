@@ -1,6 +1,7 @@
 // The query page: runs a statement, and lays out its answer.
 
-import { ask, isQuery } from "./api.js";
+import { ask } from "./api.js";
+import { askForChange, isInDoubt, isMade, isQuery, isSame, moveOn, renew } from "./change.js";
 import { chartOf, disposeChart } from "./chart.js";
 import { byId, counted, fact, html, number } from "./dom.js";
 import { Editor } from "./editor.js";
@@ -16,21 +17,19 @@ const EXPLAIN = /^\s*explain\b/i;
 const PLACE = / at Line: (\d+), Column: (\d+)$/;
 
 let editor;
-let tables = [];
 /** The controller of the statement that is under way. */
 let running;
-/** While a change is under way no other statement begins, so that its outcome is shown, and it is sent once. */
+/** While a change is under way no other statement begins, so that its outcome is shown. */
 let isChanging = false;
 
 export function openQueryPage() {
-  editor = new Editor(byId("editor"), draft.get(), runStatement, draft.set);
+  editor = new Editor(byId("editor"), draft.get(), runStatement, edited);
   offerZones();
   showHistory(editor);
   followLink();
   addEventListener("hashchange", followLink);
-  // A change can have ended before the second half of a double click, or before a key that is held down repeats.
-  byId("run").addEventListener("click", (event) => event.detail > 1 || runStatement());
-  byId("query").addEventListener("keydown", ignoreHeldRun, { capture: true });
+  byId("run").addEventListener("click", runStatement);
+  byId("anew").addEventListener("click", () => (renew(editor.statement), runStatement()));
   byId("explain").addEventListener("click", () => run(EXPLAIN.test(editor.statement) ? "" : "EXPLAIN "));
   byId("cancel").addEventListener("click", () => running?.abort(new Error("The query was cancelled.")));
   byId("progress").textContent = HINT;
@@ -49,16 +48,23 @@ function followLink() {
   history.replaceState(null, "", "#query");
 }
 
-function ignoreHeldRun(event) {
-  const runs = event.key === "Enter" && (event.ctrlKey || event.metaKey || event.target === byId("run"));
-  if (!runs || !event.repeat) return;
-  event.preventDefault();
-  event.stopPropagation();
+function edited(text) {
+  if (!isSame(text, draft.get())) {
+    moveOn();
+    offerAnew("");
+  }
+  draft.set(text);
+}
+
+/** Only this button makes the same change a second time. */
+function offerAnew(why) {
+  byId("repeated").hidden = !why;
+  byId("why-repeated").textContent = why;
 }
 
 async function refreshTables() {
   try {
-    tables = await fetchTables();
+    const tables = await fetchTables();
     editor.complete(tables);
     showTables(tables, editor, runStatement);
   } catch (error) {
@@ -72,6 +78,10 @@ const runStatement = () => run("");
 async function run(prefix) {
   if (isChanging || !byId("snapshot").reportValidity()) return;
   const [sql, source] = [prefix + editor.statement, editor.source];
+  if (isMade(sql)) return offerAnew("This change has been made, and was not sent again.");
+  moveOn();
+  offerAnew("");
+  const isResent = isInDoubt(sql);
   isChanging = !isQuery(sql);
   running?.abort();
   const mine = (running = new AbortController());
@@ -82,7 +92,8 @@ async function run(prefix) {
   const zone = byId("zone").value;
   remember(editor.statement);
   showHistory(editor);
-  const outcome = await ask(sql, { snapshot, time_zone: zone === UTC ? undefined : zone, trace: true, signal: mine.signal }).then(
+  const send = isChanging ? askForChange : ask;
+  const outcome = await send(sql, { snapshot, time_zone: zone === UTC ? undefined : zone, trace: true, signal: mine.signal }).then(
     (answer) => ({ answer: { ...answer, rows: inZone(answer, zone), sql, zone, isPlan: EXPLAIN.test(sql) } }),
     (error) => located(error, source, prefix),
   );
@@ -90,6 +101,7 @@ async function run(prefix) {
   if (running === mine) {
     isChanging = false;
     showOutcome(outcome);
+    if (isResent && outcome.error) offerAnew("This change was sent before, and may have been made. Look before you make it anew.");
   }
   if (outcome.answer?.columns.length === 0) refreshTables();
 }
@@ -137,7 +149,7 @@ function factsOf({ snapshot, rows, stats, stored, retained_from = {} }) {
 function bodyOf(answer) {
   if (answer.columns.length === 0) return html("p", { class: "card" }, "Done.");
   if (answer.isPlan) return planOf(answer.rows.map(([line]) => line));
-  return html("div", { class: "halves" }, tableOf(answer), chartOf(answer, tables));
+  return html("div", { class: "halves" }, tableOf(answer), chartOf(answer));
 }
 
 /** Advice goes to the editor, to be read before it is run. */

@@ -40,5 +40,6 @@ function cell(value, column) {
   if (value === null) return html("td", { class: `${kind} null` }, "NULL");
   // A browser whose JSON.parse does not give the source text has rounded it.
   const isRounded = typeof value === "number" && column.type !== "DOUBLE" && !Number.isSafeInteger(value);
-  return html("td", { class: kind }, html("div", {}, isRounded && "≈ ", clipped(String(value), MAX_CELL_LENGTH)));
+  const text = column.local ? value.replace(/Z$/, "") : String(value);
+  return html("td", { class: kind }, html("div", {}, isRounded && "≈ ", clipped(text, MAX_CELL_LENGTH)));
 }

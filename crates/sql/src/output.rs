@@ -34,6 +34,14 @@ pub struct OutputColumn {
     /// The type's name in SQL. `HUGEINT` is an integer, held as Decimal128(38, 0). A `DECIMAL` without a scale is held as text.
     pub ty: String,
     pub bound: Option<Bound>,
+    /// Whether it is a `TIMESTAMP` that is not known to be in UTC, as one after `AT TIME ZONE`.
+    pub is_local: bool,
+}
+
+impl OutputColumn {
+    pub fn plain(name: &str, ty: &str) -> Self {
+        Self { name: name.into(), ty: ty.into(), bound: None, is_local: false }
+    }
 }
 
 impl Output {
@@ -65,9 +73,7 @@ impl Output {
         let batch =
             RecordBatch::try_from_iter(columns.iter().map(|(name, _, values)| (name, values.clone())));
         Self {
-            columns: columns
-                .map(|(name, ty, _)| OutputColumn { name: name.into(), ty: ty.into(), bound: None })
-                .into(),
+            columns: columns.map(|(name, ty, _)| OutputColumn::plain(name, ty)).into(),
             batches: vec![batch.expect("the columns have one length")],
         }
     }
@@ -75,7 +81,7 @@ impl Output {
     fn texts(name: &str, texts: Vec<&str>) -> Self {
         let lines: ArrayRef = Arc::new(StringArray::from(texts));
         Self {
-            columns: vec![OutputColumn { name: name.into(), ty: "VARCHAR".into(), bound: None }],
+            columns: vec![OutputColumn::plain(name, "VARCHAR")],
             batches: vec![RecordBatch::try_from_iter([(name, lines)]).expect("one column has one length")],
         }
     }
@@ -145,6 +151,7 @@ pub(crate) fn cast(array: &ArrayRef, to: ValueType) -> Result<ArrayRef, SqlError
 pub(crate) fn columns(schema: &DFSchema, bounds: Vec<Option<Bound>>) -> Vec<OutputColumn> {
     (schema.fields().iter().zip(bounds))
         .map(|(field, bound)| OutputColumn {
+            is_local: Kind::of_field(field) == Some(Kind::Local),
             name: shown_name(field.name()).into(),
             ty: sql_name(if Kind::of_field(field) == Some(Kind::Quotient) {
                 &DataType::Float64

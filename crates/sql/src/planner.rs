@@ -198,7 +198,9 @@ impl Planner {
         let binder = self.binder(session, tables, now, &binding, None);
         let statement = match parse(text, tables, session)?.0 {
             Parsed::Ddl(statement) => statement,
-            Parsed::Rollup { name, if_not_exists, query } => {
+            Parsed::Rollup { name, if_not_exists, zone, query } => {
+                let zone = zone.map(|zone| StatementZone::new(zone.shown()));
+                let binder = Binder { zone: zone.as_ref().unwrap_or(&binding.zone), ..binder };
                 let job = Self::query(binder, query, &[], floor)?.sole_job()?;
                 Statement::CreateRollup { name, job, if_not_exists }
             }
@@ -244,6 +246,16 @@ impl Planner {
             Ok(_) | Err(SqlError::RawRows(_)) => Ok(view),
             Err(error) => Err(error),
         }
+    }
+
+    /// Whether a query means one thing in UTC and another elsewhere.
+    pub(crate) fn reads_zone(&self, text: &str, tables: &dyn Tables) -> bool {
+        let (session, elsewhere) = (Session::default(), Binding::new("Asia/Kathmandu"));
+        if let Ok((Parsed::Query(query), _)) = parse(text, tables, &session) {
+            // What was read before an error counts too.
+            _ = self.binder(&session, tables, None, &elsewhere, None).statement(*query, &[]);
+        }
+        elsewhere.zone.if_read().is_some()
     }
 
     /// The table and the producer of an `INSERT`, even if its query can no longer be planned. They tell a retry.

@@ -1,5 +1,6 @@
 //! Statements that are written from what the catalog holds, or from a rollup that it might hold.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use aggregate::{Aggregate, Function};
@@ -11,7 +12,7 @@ use crate::describe::{call, column_names, sql};
 use crate::syntax::{Listed, split_zone};
 use crate::system::identifier;
 use crate::typing::StatementZone;
-use crate::{Session, SqlError, Tables};
+use crate::{Planner, Session, SqlError, Tables};
 
 /// The statements that make a table with the same columns, families and index. Added columns are added again, since they
 /// can make a family larger than `CREATE TABLE` allows.
@@ -67,7 +68,12 @@ pub fn write_ended_view(name: &str, columns: &[String], stored: &str, session: &
     create_view(name, columns.iter(), zone, query, session)
 }
 
-/// It names its time zone unless both that and the session's are UTC.
+/// What gives a view its time zone, unless both that and the session's are UTC.
+pub(crate) fn zone_of_view(zone: Option<&str>, session: &Session) -> Option<String> {
+    let elsewhere = (!StatementZone::new(session.time_zone()).is_utc()).then_some("UTC");
+    zone.or(elsewhere).map(|zone| format!("WITH (time_zone = '{zone}')"))
+}
+
 fn create_view<'a>(
     name: &str,
     columns: impl Iterator<Item = &'a String>,
@@ -75,9 +81,7 @@ fn create_view<'a>(
     query: &str,
     session: &Session,
 ) -> String {
-    let elsewhere = (!StatementZone::new(session.time_zone()).is_utc()).then_some("UTC");
-    let zone = zone.or(elsewhere);
-    let option = zone.map(|zone| format!(" WITH (time_zone = '{zone}')")).unwrap_or_default();
+    let option = zone_of_view(zone, session).map(|option| format!(" {option}")).unwrap_or_default();
     let columns = columns.map(|name| identifier(name)).format(", ");
     // The query may end in a comment.
     let end = if query.lines().last().is_some_and(|line| line.contains("--")) { "\n;" } else { ";" };
@@ -85,15 +89,17 @@ fn create_view<'a>(
 }
 
 /// A `CREATE ROLLUP` statement. Not every expression can be written back as SQL, so plan it before you trust it.
-pub fn write_rollup(name: &str, table: &Table, keys: &[Expr], aggregates: &[Aggregate]) -> String {
+///
+/// The expressions go by UTC, and it says so if it would mean something else in another zone.
+pub fn write_rollup(name: &str, table: &Arc<Table>, keys: &[Expr], aggregates: &[Aggregate]) -> String {
     let names = &column_names(table);
     let columns = keys.iter().map(|key| sql(key, names)).chain(aggregates.iter().map(|it| call(it, names)));
-    let (name, table, columns) = (identifier(name), identifier(&table.name), columns.format(", "));
     let group_by = if keys.is_empty() { "" } else { " GROUP BY " };
-    format!(
-        "CREATE ROLLUP {name} AS SELECT {columns} FROM {table}{group_by}{};",
-        (1..=keys.len()).format(", ")
-    )
+    let (columns, places) = (columns.format(", "), (1..=keys.len()).format(", "));
+    let query = format!("SELECT {columns} FROM {}{group_by}{places}", identifier(&table.name));
+    let reads_zone = Planner::shared().reads_zone(&query, &|_: &str| Some(table.clone()));
+    let option = if reads_zone { " WITH (time_zone = 'UTC')" } else { "" };
+    format!("CREATE ROLLUP {}{option} AS {query};", identifier(name))
 }
 
 /// A query about the rows from a time on. It counts them and their distinct `keys`, and then gives one number for each aggregate:

@@ -180,6 +180,9 @@ fn render(answer: Answer, number: u64, trace: Option<Value>, memory: &Memory) ->
 
 fn describe(column: &OutputColumn) -> Value {
     let mut description = json!({"name": column.name, "type": column.ty});
+    if column.is_local {
+        description["local"] = true.into();
+    }
     if let Some(bound) = column.bound {
         description["bound"] = bound_in_json(bound);
     }

@@ -24,6 +24,7 @@ const FILES: &[(&str, &str)] = files![
     "page.css",
     "icon.svg",
     "api.js",
+    "change.js",
     "chart.js",
     "dom.js",
     "editor.js",

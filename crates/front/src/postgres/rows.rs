@@ -71,7 +71,7 @@ impl Rows {
 
     /// The answer to `SHOW`: columns of text, by their names.
     pub fn shown(columns: Vec<(&str, Vec<String>)>) -> Self {
-        let column = |name: &str| OutputColumn { name: name.into(), ty: "VARCHAR".into(), bound: None };
+        let column = |name: &str| OutputColumn::plain(name, "VARCHAR");
         let described = columns.iter().map(|(name, _)| column(name)).collect();
         let arrays =
             columns.into_iter().map(|(name, texts)| (name, Arc::new(StringArray::from(texts)) as ArrayRef));

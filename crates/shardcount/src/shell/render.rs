@@ -40,11 +40,15 @@ pub fn local_times(answer: &Answer<&RawValue>, zone: &sql::TimeZone) -> Vec<((us
 /// Nothing for a statement that has no columns.
 pub fn table(answer: &Answer<impl Deref<Target = RawValue>>) -> String {
     let names = answer.columns.iter().map(|column| printable(&column.name).into()).collect();
-    let shown = |cell| match text(cell) {
+    let shown = |cell, is_local: bool| match text(cell) {
+        Some(Cow::Borrowed(time)) if is_local => time.trim_end_matches('Z').into(),
         Some(text) if text.contains(char::is_control) => printable(&text).into(),
         text => text.unwrap_or("NULL".into()),
     };
-    let rows = answer.rows.iter().map(|row| row.iter().map(|cell| shown(cell)).collect());
+    let rows = answer
+        .rows
+        .iter()
+        .map(|row| row.iter().zip(&answer.columns).map(|(cell, column)| shown(cell, column.local)).collect());
     let is_number = |ty: &str| ["INT", "DOUBLE", "DECIMAL"].iter().any(|number| ty.contains(number));
     let to_the_right: Vec<bool> = answer.columns.iter().map(|column| is_number(&column.ty)).collect();
     grid(&once(names).chain(rows).collect::<Vec<_>>(), &to_the_right)

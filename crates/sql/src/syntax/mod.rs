@@ -53,7 +53,7 @@ const NOT_OFFERED: &str = "ANALYZE BEGIN CALL COMMENT COMMIT COPY DEALLOCATE DEC
 
 pub(crate) enum Parsed {
     Ddl(Statement),
-    Rollup { name: String, if_not_exists: bool, query: Box<ast::Query> },
+    Rollup { name: String, if_not_exists: bool, zone: Option<crate::TimeZone>, query: Box<ast::Query> },
     View { view: NewView, or_replace: bool },
     Store { into: crate::store::Destination, query: Box<ast::Query> },
     Query(Box<ast::Query>),
@@ -143,8 +143,9 @@ fn statement(parser: &mut Parser, text: &str) -> Result<Parsed, SqlError> {
     if parser.parse_keyword(Keyword::CREATE) {
         if parser.parse_keyword(Keyword::ROLLUP) {
             let (name, if_not_exists) = ddl::new_name(parser)?;
+            let zone = view::time_zone(parser)?;
             parser.expect_keyword(Keyword::AS)?;
-            return Ok(Parsed::Rollup { name, if_not_exists, query: query(parser)? });
+            return Ok(Parsed::Rollup { name, if_not_exists, zone, query: query(parser)? });
         }
         return view::create(parser, text)?.map_or_else(|| ddl::create(parser), Ok);
     }

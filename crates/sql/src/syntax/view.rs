@@ -4,7 +4,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token};
 
-use super::{Parsed, ddl, query};
+use super::{Parsed, ddl, is_keyword, query};
 use crate::{SqlError, TimeZone};
 
 pub(crate) struct NewView {
@@ -41,8 +41,11 @@ pub(super) fn create(parser: &mut Parser, text: &str) -> Result<Option<Parsed>, 
     let name = ddl::name(parser)?;
     let columns =
         if parser.peek_token_ref().token == Token::LParen { ddl::names(parser)? } else { Vec::new() };
-    let zone = parser.parse_keyword(Keyword::WITH).then(|| time_zone(parser)).transpose()?;
-    let start = parser.expect_keyword(Keyword::AS)?.span.end;
+    let zone = time_zone(parser)?;
+    parser.expect_keyword(Keyword::AS)?;
+    // `pg_views` gives only what follows `AS`, and so has the zone there.
+    let zone = if zone.is_some() { zone } else { time_zone(parser)? };
+    let start = parser.get_current_token().span.end;
     // Its errors should name their places in the whole statement.
     query(parser)?;
     let query =
@@ -50,17 +53,23 @@ pub(super) fn create(parser: &mut Parser, text: &str) -> Result<Option<Parsed>, 
     Ok(Some(Parsed::View { view: NewView { name, columns, zone, query: query.into() }, or_replace }))
 }
 
-/// `(time_zone = 'Europe/Oslo')`.
-fn time_zone(parser: &mut Parser) -> Result<TimeZone, SqlError> {
-    parser.expect_token(&Token::LParen)?;
+/// `WITH (time_zone = 'Europe/Oslo')`, if that comes next.
+pub(super) fn time_zone(parser: &mut Parser) -> Result<Option<TimeZone>, SqlError> {
+    let [with, open] = parser.peek_tokens_ref();
+    if !is_keyword(&with.token, &[Keyword::WITH]) || open.token != Token::LParen {
+        return Ok(None);
+    }
+    (0..2).for_each(|_| parser.advance_token());
     let option = ddl::name(parser)?;
     if option != "time_zone" {
-        return Err(SqlError::BadSql(format!("a view has no option {option}; its only one is time_zone")));
+        return Err(SqlError::BadSql(format!(
+            "a view or a rollup has no option {option}; its only one is time_zone"
+        )));
     }
     parser.expect_token(&Token::Eq)?;
     let zone = parser.parse_literal_string()?.parse()?;
     parser.expect_token(&Token::RParen)?;
-    Ok(zone)
+    Ok(Some(zone))
 }
 
 pub(super) fn from(text: &str, Location { line, column }: Location) -> &str {

@@ -421,6 +421,9 @@ impl Rewriter<'_> {
                 let listed = crate::syntax::Listed::new(self.tables);
                 let case = |view: Arc<SqlView>| {
                     let text = listed.text_of(&view)?;
+                    let zone =
+                        crate::write::zone_of_view(crate::syntax::split_zone(&view.query).0, self.session);
+                    let text = zone.into_iter().chain([text]).collect::<Vec<_>>().join(" ");
                     Ok(format!("WHEN {} THEN {} ", oid(view.id), quoted(&format!("{text};"))))
                 };
                 let cases =
