@@ -101,9 +101,19 @@ fn uncertain_rows_get_an_entry_of_their_own_from_version_4() {
 }
 
 #[test]
+fn at_version_4_the_second_of_two_copies_in_one_entry_is_told_of_no_pieces() {
+    let mut script = Script::at_version(format::V4);
+    let copies = [(); 2].map(|()| script.proposal(script.commit(script.home().id, 5, Some(1))));
+    let told = script.write(copies.into());
+    let first = Outcome::Committed { snapshot: script.state.snapshot, rows: 5, behind: None };
+    assert_eq!(told, [Some(first), Some(Outcome::CommittedAlongside { rows: 5, behind: None })]);
+    assert_eq!((script.append(script.home().id, 5, Some(1)), script.rows()), (first, 5));
+}
+
+#[test]
 fn of_two_copies_in_one_entry_only_the_first_is_told_that_its_pieces_count() {
     let mut script = Script::small(14);
-    script.state.common.gate.floor = format::V4;
+    script.state.common.gate.floor = format::V5;
     let copies = [(); 2].map(|()| script.proposal(script.commit(script.home().id, 5, Some(1))));
     let &crate::Commit { group, append, .. } = copies[0].command.as_commit().unwrap();
     let (told, snapshot) = (script.write(copies.into()), script.state.snapshot);
@@ -207,6 +217,43 @@ fn no_purge_takes_a_stripe_that_has_yet_to_be_searched() {
         assert_eq!(script.rows_in_trash(), [100]);
         assert!(script.followed.stored_table(table).is_none() && script.followed.stripe(whole.id).is_none());
     }
+}
+
+#[test]
+fn from_version_5_a_purge_of_everything_spares_a_search_that_was_open_at_its_date() {
+    for (floor, spared) in [(format::V4, vec![]), (format::V5, vec![60])] {
+        let mut script = Script::small(14);
+        script.recover();
+        script.state.common.gate.floor = floor;
+        script.run(script.salvage(appends(&[60])));
+        script.find_nothing(Remainder { silent_peers: 1, ..Remainder::default() });
+        let late = Command::Purge { what: Purged::All, seen: script.state.snapshot };
+        script.run(late.clone());
+        assert_eq!(script.rows_in_trash(), spared);
+
+        script.find_nothing(Remainder { unreadable_rows: 5, ..Remainder::default() });
+        script.run(late.clone());
+        assert_eq!(script.followed.salvage().is_some(), floor == format::V5);
+        script.purge_now(Purged::Unsalvaged);
+        script.run(late);
+        assert_eq!(script.rows_in_trash(), spared);
+        script.purge_now(Purged::All);
+        assert!(!script.followed.has_trash());
+    }
+}
+
+#[test]
+fn a_purge_that_was_sent_during_the_alarm_spares_its_rows_after_it_too() {
+    let mut script = Script::small(14);
+    script.state.common.gate.floor = format::V5;
+    script.run(Command::NoteForgotten);
+    script.run(script.salvage(appends(&[60])));
+    let late = Command::Purge { what: Purged::All, seen: script.state.snapshot };
+    for command in [late.clone(), Command::ResumeExpiry, late] {
+        assert_eq!((script.run(command), script.rows_in_trash()), (Outcome::Done, vec![60]));
+    }
+    script.purge_now(Purged::All);
+    assert!(!script.followed.has_trash());
 }
 
 #[test]
