@@ -1,7 +1,7 @@
 """A query that needs none of the rows that are gone is answered."""
 from datetime import UTC, datetime, timedelta
 
-from cluster import eventually, refused
+from cluster import NO_DETOURS, eventually, refused
 from known_issues import BugShown, open_bug, shows_the_bug
 
 
@@ -29,7 +29,7 @@ def test_later_times_that_are_joined_by_or_at_a_snapshot_that_has_lost_rows(star
 
 @open_bug(3071, raises=BugShown)
 def test_the_local_day_after_a_lost_range(start_cluster):
-    cluster = start_cluster(peers=28, flags=["--cell-size", 14, "--stripe-rows", 100, "--grace-seconds", 900])
+    cluster = start_cluster(peers=28, flags=["--cell-size", 14, "--stripe-rows", 100, "--grace-seconds", 900, *NO_DETOURS])
     cells = [[peer for peer in range(28) if cluster.status(peer=peer)["cell"] == cell] for cell in (0, 1)]
     cluster.ask("CREATE TABLE traffic (at TIMESTAMPTZ, port INT, bytes BIGINT)")
     for day in 2, 3:
