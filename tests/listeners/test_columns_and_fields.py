@@ -13,7 +13,7 @@ from listening import PEER, Listener, terminate
 NAT_V4, NAT_V6, NAT_PORT, OBSERVED, ASA_ADDRESS = (225, 4), (281, 16), (227, 2), (323, 8), (40001, 4)
 
 
-def with_columns(cluster, protocol, columns, **settings):
+def with_columns(cluster, protocol, columns, /, **settings):
     listener = Listener(cluster, protocol, **settings)
     for column in columns.split(", "):
         cluster.ask(f"ALTER TABLE {listener.table} ADD COLUMN {column}")
@@ -71,3 +71,11 @@ def test_a_wrong_setting_is_named(cluster, tmp_path, settings, words):
     ended = subprocess.run([cluster.binary, "peer", "--config", tmp_path / "peer.json"], capture_output=True, text=True, timeout=PATIENCE, check=False)
     cluster.restart(PEER)
     assert ended.returncode == 1 and words in ended.stderr
+
+
+def test_a_time_past_the_year_9999_and_a_decimal_that_would_be_rounded_are_left_out(cluster):
+    """Bug 3286."""
+    columns = "seen TIMESTAMP, price DECIMAL(6,2), fee DECIMAL(6,2)"
+    listener = with_columns(cluster, "netflow", columns, fields={"258": "seen"}, columns={"price": "0.120", "fee": "0.125"})
+    listener.send(flows(10, *(FLOW | {(258, 8): millis} for millis in (1_799_053_200_000, 9 * 10**15))))
+    assert listener.answer("SELECT count(*), count(seen), count(price), count(fee) FROM t") == [[2, 1, 2, 0]]

@@ -8,13 +8,15 @@ use std::fmt::{self, Display, Write};
 use std::net::IpAddr;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, StringArray};
-use arrow::datatypes::DataType;
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, StringArray};
+use arrow::compute::{cast, nullif};
+use arrow::datatypes::{DataType, Int64Type};
+use arrow::error::ArrowError;
 use netflow_parser::FieldDataType as Kind;
 use netflow_parser::variable_versions::ipfix::lookup::IANAIPFixField;
 use serde::{Deserialize, Serialize};
 
-use crate::record::Record;
+use crate::record::{Record, Time};
 
 const FROM_1900_TO_1970: i64 = 2_208_988_800;
 
@@ -108,6 +110,28 @@ impl Additions {
             }
         })
     }
+}
+
+/// Of [`Additions::values`]. The library would round a decimal, and let a time pass that no table can hold.
+pub fn cast_exactly(given: &ArrayRef, ty: &DataType) -> Result<ArrayRef, ArrowError> {
+    let column = cast(given, ty)?;
+    let misfits: BooleanArray = match (ty, given.as_string_opt::<i32>()) {
+        (&DataType::Decimal128(_, scale), Some(texts)) => {
+            let places =
+                |text: &str| text.trim().split_once('.').map_or(0, |it| it.1.trim_end_matches('0').len());
+            texts.iter().map(|text| Some(places(text?) > scale as usize)).collect()
+        }
+        (DataType::Timestamp(..), _) => {
+            let times = cast(&column, &DataType::Int64)?;
+            times
+                .as_primitive::<Int64Type>()
+                .iter()
+                .map(|it| Some(Time::from_micros(it?.into()).is_none()))
+                .collect()
+        }
+        _ => return Ok(column),
+    };
+    nullif(&column, &misfits)
 }
 
 fn whole(bytes: &[u8]) -> Option<u64> {

@@ -88,10 +88,10 @@ impl Producer {
         file: Batch,
         records: u64,
         chunks: Vec<Opened>,
-        started_after: Option<Time>,
+        [saved_start, started_after]: [Option<Time>; 2],
     ) -> bool {
         let (known, Heard { started, records: mut batch }) = self.decode(file.0, file.1, chunks).await;
-        let pace = self.peer.host().wall_clock_pace();
+        let (started, pace) = (started.or(saved_start), self.peer.host().wall_clock_pace());
         // If that run never learned the time, its own clock stands, and its flows are taken for as old as they may be.
         if let Some(started) = started.map(dating::clock_of) {
             batch
@@ -227,7 +227,7 @@ impl Producer {
         let (run_for, pace) = (self.counters.started.elapsed(), self.peer.host().wall_clock_pace());
         let time_after = |elapsed| dating::time_of(now - run_for.saturating_sub(elapsed) * pace);
         batch.iter_mut().for_each(|record| dating::correct(record, time_after));
-        *self.counters.witnessed_start.lock() = Some(time_after(Duration::ZERO));
+        self.spool.note_start(&self.source, &self.counters, time_after(Duration::ZERO)).await;
         now - run_for
     }
 

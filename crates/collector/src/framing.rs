@@ -32,9 +32,17 @@ pub enum Framing {
     Counted,
 }
 
+/// A connection's first bytes.
+pub struct Opening {
+    pub bytes: Vec<u8>,
+    pub framing: Framing,
+    /// Whether the connection failed within a line, which is left out.
+    pub is_broken: bool,
+}
+
 /// Takes as many first bytes off a stream as show whether its first message has several lines and ends at a NUL. They must be
 /// [`put_back`] before [`next`] reads it.
-pub async fn opening(stream: &mut (impl AsyncBufRead + Unpin)) -> (Vec<u8>, Framing) {
+pub async fn opening(stream: &mut (impl AsyncBufRead + Unpin)) -> Opening {
     let (mut bytes, mut deadline, mut line) = (Vec::new(), None, 0);
     while bytes.len() as u64 <= LONGEST_MESSAGE {
         let arrived = if bytes.ends_with(b"\n") {
@@ -43,8 +51,10 @@ pub async fn opening(stream: &mut (impl AsyncBufRead + Unpin)) -> (Vec<u8>, Fram
         } else {
             stream.fill_buf().await
         };
-        // What came before an error is still read.
-        let arrived = arrived.unwrap_or_default();
+        let Ok(arrived) = arrived else {
+            let is_broken = bytes.drain(line..).count() > 0;
+            return Opening { bytes, framing: Framing::Unknown, is_broken };
+        };
         let end = arrived.iter().position(|byte| matches!(byte, b'\n' | 0));
         let (piece, after) = arrived.split_at(end.map_or(arrived.len(), |end| end + 1));
         if piece.is_empty() || bytes.is_empty() && !may_start_with_priority(piece) {
@@ -57,17 +67,22 @@ pub async fn opening(stream: &mut (impl AsyncBufRead + Unpin)) -> (Vec<u8>, Fram
             break;
         }
         match bytes.last() {
-            Some(0) if line > 0 && !is_a_hole => return (bytes, Framing::Nuls),
+            Some(0) if line > 0 && !is_a_hole => {
+                return Opening { bytes, framing: Framing::Nuls, is_broken: false };
+            }
             Some(0) => break,
             Some(b'\n') => line = bytes.len(),
             _ => {}
         }
     }
-    (bytes, Framing::Unknown)
+    Opening { bytes, framing: Framing::Unknown, is_broken: false }
 }
 
 /// The framing looks ahead in what is buffered, so the first bytes share a buffer with those that have come behind them.
-pub fn put_back<R: AsyncRead + Unpin>(mut first: Vec<u8>, mut stream: BufReader<R>) -> impl AsyncBufRead + Unpin {
+pub fn put_back<R: AsyncRead + Unpin>(
+    mut first: Vec<u8>,
+    mut stream: BufReader<R>,
+) -> impl AsyncBufRead + Unpin {
     first.extend(stream.buffer());
     stream.consume(stream.buffer().len());
     Cursor::new(first).chain(stream)
@@ -152,7 +167,8 @@ async fn line(
         let priority_follows = may_start_with_priority(after);
         too_long |= (bytes.len() + length) as u64 > LONGEST_MESSAGE;
         bytes.extend(if too_long { &[] } else { piece });
-        let is_open = *framing == Framing::Unknown || *framing == Framing::Nuls && !may_start_with_priority(&bytes);
+        let is_open =
+            *framing == Framing::Unknown || *framing == Framing::Nuls && !may_start_with_priority(&bytes);
         let goes_on_to_a_nul = is_open && goes_on_to_a_nul(after);
         stream.consume(length);
         let ends = match (last, *framing) {
@@ -196,7 +212,7 @@ mod tests {
 
     async fn frames(text: &str, buffer: usize) -> Vec<Frame> {
         let mut stream = BufReader::with_capacity(buffer, text.as_bytes());
-        let (first, mut framing) = opening(&mut stream).await;
+        let Opening { bytes: first, mut framing, .. } = opening(&mut stream).await;
         let (mut stream, mut frames) = (put_back(first, stream), vec![]);
         while let Some(frame) = next(&mut stream, &mut framing).await.unwrap() {
             frames.push(frame);

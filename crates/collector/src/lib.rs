@@ -156,6 +156,8 @@ impl Listeners {
             has_begun.cancelled().await;
             delivery.await;
         }));
+        let (spool, source, its_counters) = (self.spool.clone(), lane.source.clone(), counters.clone());
+        tokio::spawn(host::vital(async move { spool.learn_the_time(&source, &its_counters).await }));
         // On the sockets' thread, so that a busy peer does not keep records from the disk.
         runtime.spawn(host::vital(lane.clone().write()));
         let (intake, same_lane) = (runtime.spawn(host::vital(intake)), lane.clone());

@@ -28,7 +28,7 @@ use tokio_util::sync::CancellationToken;
 use crate::counters::{Counters, Loss};
 use crate::dating::time_of;
 use crate::duplicates::Duplicates;
-use crate::framing::{self, Frame};
+use crate::framing::{self, Frame, Opening};
 use crate::parse::{Arrival, Exporters, Parser};
 use crate::queue::Queue;
 use crate::record::{Content, Record};
@@ -169,9 +169,13 @@ impl Receiver {
         let socket = SockRef::from(writer.as_ref());
         let (mut parser, mut reader) = (Parser::new(self.listener.protocol), BufReader::new(reader));
         let read = async {
-            let Some((first, mut framing)) = self.read_on(&socket, framing::opening(&mut reader)).await else { return };
-            let mut reader = framing::put_back(first, reader);
-            while let Some(Ok(Some(frame))) = self.read_on(&socket, framing::next(&mut reader, &mut framing)).await {
+            let opening = self.read_on(&socket, framing::opening(&mut reader)).await;
+            let Some(Opening { bytes, mut framing, is_broken }) = opening else { return };
+            self.counters.lose(Loss::Malformed, is_broken.into());
+            let mut reader = framing::put_back(bytes, reader);
+            while let Some(Ok(Some(frame))) =
+                self.read_on(&socket, framing::next(&mut reader, &mut framing)).await
+            {
                 match frame {
                     // Some senders end a counted message with a newline or a NUL as well.
                     Frame::Whole(bytes) if matches!(bytes.trim_ascii(), [] | [0]) => {}

@@ -10,7 +10,7 @@ use arrow::datatypes::{DataType, Schema};
 use layout::Table;
 use serde::{Deserialize, Serialize};
 
-use crate::additions::{Additions, Further};
+use crate::additions::{Additions, Further, cast_exactly};
 use crate::changeover::Began;
 use crate::count::Meaning;
 use crate::counters::Loss;
@@ -292,7 +292,8 @@ pub fn rows(records: &[Record], table: &Table, own_host: &OwnHost, additions: &A
         let is_essential = !is_added && !FILLED_IF_THEY_FIT.contains(&name.as_str());
         // What cannot be cast becomes NULL.
         let may_cast = !TIMES.contains(&name.as_str()) || matches!(ty, DataType::Timestamp(..));
-        let column = cast(&given, ty).ok().filter(|_| may_cast);
+        let column = if is_added { cast_exactly(&given, ty) } else { cast(&given, ty) };
+        let column = column.ok().filter(|_| may_cast);
         let column = column.unwrap_or_else(|| new_null_array(ty, records.len()));
         if is_added && column.null_count() > given.null_count() {
             unfilled = Some(name.clone());

@@ -4,9 +4,12 @@
 //! keeper derives that mask from its own private key, the id of whoever asks, and a salt. So a keeper stores nothing and
 //! never learns the key, no other peer can get the mask, and a revoked peer is not answered. Any one keeper is enough.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use catalog::FailureZone;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use net::{PeerId, Request};
 use ring::hmac;
@@ -15,7 +18,9 @@ use tokio::time::timeout;
 
 use crate::Peer;
 
-const KEEPERS: usize = 5;
+/// With fewer, four losses could take the key.
+const KEEPERS: usize = layout::PARITY + 1;
+const MOST_KEEPERS: usize = 2 * KEEPERS;
 /// The first to answer become the keepers.
 const ASKED: usize = 10;
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -23,7 +28,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 type Key = [u8; 32];
 
 /// It is stored, so its shape and the derivation of its masks must not change.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Escrow {
     salt: Key,
     masked: Vec<(PeerId, Key)>,
@@ -33,6 +38,36 @@ impl Escrow {
     pub fn keepers(&self) -> usize {
         self.masked.len()
     }
+
+    pub fn has_all_keepers(&self) -> bool {
+        self.keepers() >= KEEPERS
+    }
+}
+
+/// What the catalog says of an escrow's keepers. When that changes, the escrow needs a [`Review`].
+#[derive(PartialEq)]
+pub struct Keepers {
+    /// Those that are not leaving, each with its zone.
+    staying: BTreeMap<PeerId, Option<FailureZone>>,
+    has_zones: bool,
+}
+
+impl Keepers {
+    /// Whether those that answer would outlast four losses, or that of a zone.
+    fn suffice(&self, answers: impl Fn(&PeerId) -> bool) -> bool {
+        let zones = Vec::from_iter(self.staying.iter().filter(|it| answers(it.0)).map(|it| it.1));
+        zones.len() >= KEEPERS && (!self.has_zones || zones.iter().any(|zone| *zone != zones[0]))
+    }
+}
+
+pub struct Review {
+    /// `None` if it was not known, and no keeper has given it.
+    pub key: Option<Key>,
+    /// Of the same key.
+    pub escrow: Escrow,
+    pub is_safe: bool,
+    /// How many keepers are neither leaving nor known to have lost their masks.
+    pub may_answer: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,18 +98,28 @@ impl Peer {
         });
     }
 
-    /// A new key, and what to store in its place. `None` if no peer answers. The keepers are in other failure domains
-    /// than this peer, unless its cell has only one.
+    /// A new key, and what to store in its place. `None` if no peer answers.
     pub async fn key_in_escrow(&self) -> Option<(Key, Escrow)> {
-        let (key, salt, view) = (self.0.host.random_key(), self.0.host.random_key(), self.0.catalog.view());
+        let (key, salt) = (self.0.host.random_key(), self.0.host.random_key());
+        let masked = self.find_keepers(salt, key).await;
+        (!masked.is_empty()).then_some((key, Escrow { salt, masked }))
+    }
+
+    /// They are in other failure domains than this peer, unless its cell has only one. The zones take turns.
+    async fn find_keepers(&self, salt: Key, key: Key) -> Vec<(PeerId, Key)> {
+        let view = self.0.catalog.view();
         let is_elsewhere = |domain: &str| domain != self.0.config.domain;
         let is_one_domain = !view.peers_of(view.cell()).any(|it| is_elsewhere(&it.domain));
-        let others =
-            view.peers_of(view.cell()).filter(|it| it.up && (is_one_domain || is_elsewhere(&it.domain)));
-        let asked = others.map(|peer| peer.id).filter(|&id| id != self.id()).take(ASKED);
-        let asked = FuturesUnordered::from_iter(asked.map(|keeper| self.apply_mask(keeper, salt, key)));
-        let masked: Vec<_> = asked.filter_map(std::future::ready).take(KEEPERS).collect().await;
-        (!masked.is_empty()).then_some((key, Escrow { salt, masked }))
+        let others = view.peers_of(view.cell()).filter(|it| {
+            it.id != self.id() && it.up && !it.draining && (is_one_domain || is_elsewhere(&it.domain))
+        });
+        let mut turns = BTreeMap::<_, usize>::new();
+        let mut others = Vec::from_iter(
+            others.map(|it| (*turns.entry(&it.zone).and_modify(|n| *n += 1).or_default(), it.id)),
+        );
+        others.sort();
+        let asked = others.into_iter().take(ASKED).map(|(_, keeper)| self.apply_mask(keeper, salt, key));
+        FuturesUnordered::from_iter(asked).filter_map(std::future::ready).take(KEEPERS).collect().await
     }
 
     /// `None` if no keeper answers. Whoever uses the key must notice a wrong one, which a keeper gives once it has a new
@@ -90,11 +135,43 @@ impl Peer {
         }
     }
 
-    /// How many of its keepers give the right key now.
-    pub async fn keepers_of(&self, escrow: &Escrow, is_right: impl Fn(&Key) -> bool) -> usize {
-        let asked =
-            escrow.masked.iter().map(|&(keeper, masked)| self.apply_mask(keeper, escrow.salt, masked));
-        futures::future::join_all(asked).await.iter().flatten().filter(|(_, key)| is_right(key)).count()
+    /// It asks nobody.
+    pub fn keepers(&self, escrow: &Escrow) -> Keepers {
+        let view = self.0.catalog.view();
+        let listed = escrow.masked.iter().filter_map(|&(keeper, _)| view.peer(keeper));
+        let zones = BTreeSet::from_iter(view.peers_of(view.cell()).map(|it| &it.zone));
+        let staying = listed.filter(|it| !it.draining).map(|it| (it.id, it.zone.clone())).collect();
+        Keepers { staying, has_zones: zones.len() > 1 }
+    }
+
+    /// Asks all keepers, and finds further ones if those are too few. That takes the key, unless it is `known`, from one of them.
+    pub async fn review(
+        &self,
+        escrow: &Escrow,
+        known: Option<Key>,
+        is_right: impl Fn(&Key) -> bool,
+    ) -> Review {
+        let Escrow { salt, masked } = escrow.clone();
+        let asked = masked.iter().map(|&(keeper, masked)| self.apply_mask(keeper, salt, masked));
+        let answers = join_all(asked).await.into_iter().flatten();
+        let (mut right, wrong): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            answers.partition(|(_, key)| is_right(key));
+        let (key, before) = (known.or(right.values().next().copied()), self.keepers(escrow));
+        let mut escrow = escrow.clone();
+        if let Some(key) = key.filter(|_| !before.suffice(|it| right.contains_key(it))) {
+            let mut found = self.find_keepers(salt, key).await;
+            found.retain(|&(keeper, _)| right.insert(keeper, key).is_none());
+            escrow.masked.retain(|(keeper, _)| found.iter().all(|it| it.0 != *keeper));
+            // A silent keeper may be behind a cut, so it makes way only for those that answer.
+            let is_gone = |it: &PeerId| wrong.contains_key(it) || !before.staying.contains_key(it);
+            escrow.masked.sort_by_key(|(keeper, _)| (is_gone(keeper), !right.contains_key(keeper)));
+            escrow.masked.splice(..0, found);
+            escrow.masked.truncate(MOST_KEEPERS);
+        }
+        let keepers = self.keepers(&escrow);
+        let may_answer =
+            keepers.staying.keys().filter(|it| right.contains_key(it) || !wrong.contains_key(it)).count();
+        Review { key, escrow, is_safe: keepers.suffice(|it| right.contains_key(it)), may_answer }
     }
 
     async fn apply_mask(&self, keeper: PeerId, salt: Key, key: Key) -> Option<(PeerId, Key)> {

@@ -59,7 +59,7 @@ pub use companion::companion_schema;
 pub use config::{Config, Settings};
 pub use detector::Began;
 pub use error::Error;
-pub use escrow::Escrow;
+pub use escrow::{Escrow, Keepers, Review};
 pub use format::Version;
 pub use found::ask_to_found;
 pub use incarnation::{Declared, RestoreError, declare_restore};

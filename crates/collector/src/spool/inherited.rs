@@ -189,9 +189,8 @@ impl Spool {
             if is_stored {
                 counters.stored.inc_by(label.records);
             } else if source.has_records() {
-                let (chunks, started_after) = self.open(name).await?;
-                if !producer.store_inherited((name, span, batch), label.records, chunks, started_after).await
-                {
+                let (chunks, starts) = self.open(name).await?;
+                if !producer.store_inherited((name, span, batch), label.records, chunks, starts).await {
                     continue;
                 }
             } else {
@@ -209,10 +208,11 @@ impl Spool {
         Ok(())
     }
 
-    /// Its chunks, and its [`Header::started_after`].
-    async fn open(&self, name: Name) -> Result<(Vec<Opened>, Option<Time>), Delay> {
-        let Some((header, left, _)) = self.read(name).await? else { return Ok((Vec::new(), None)) };
-        let cipher: Cipher = header.lock.open(&self.peer).await.ok_or(Delay::NoKeeper)?;
-        Ok((self.peer.host().blocking(move || left.open(&cipher)).await, header.started_after))
+    /// Its chunks, when its listener started if that was saved, and its [`Header::started_after`].
+    async fn open(&self, name: Name) -> Result<(Vec<Opened>, [Option<Time>; 2]), Delay> {
+        let Some((header, left, _)) = self.read(name).await? else { return Ok((Vec::new(), [None; 2])) };
+        let key = self.unlock(&header.lock).await.ok_or(Delay::NoKeeper)?;
+        let starts = [self.start_of(&key, &header.source).await, header.started_after];
+        Ok((self.peer.host().blocking(move || left.open(&Cipher::new(&key))).await, starts))
     }
 }

@@ -8,13 +8,12 @@ use std::time::Duration;
 
 use ed25519_compact::x25519::{PublicKey, SecretKey};
 use format::Kind;
-use peer::{Escrow, Peer};
+use peer::Escrow;
 use ring::hmac;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Spool;
-use crate::cipher::Cipher;
 use crate::counters::Seldom;
 use crate::dating::time_of;
 use crate::record::Time;
@@ -22,8 +21,8 @@ use crate::saved;
 
 const FILE: &str = "spool-key";
 const KIND: Kind<Saved> = Kind::first(FILE, 1);
-/// Keepers leave, or get other private keys. With fewer than these left, four losses could take the key, so the peer looks for others.
-const ENOUGH_KEEPERS: usize = layout::PARITY + 1;
+/// The catalog shows the keepers that leave. Only asking them shows those that are silent, or have other private keys.
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 const CHECK_EVERY: Duration = Duration::from_secs(10 * 60);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
 const LONGEST_PAUSE_WITHOUT_A_KEY: Duration = Duration::from_secs(5);
@@ -31,7 +30,7 @@ const WARN_AFTER: Duration = Duration::from_secs(10);
 
 pub type Key = [u8; 32];
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Recipient {
     public: Key,
     escrow: Escrow,
@@ -77,37 +76,38 @@ impl Recipient {
     }
 }
 
-impl Lock {
-    /// `None` if no keeper answers.
-    pub async fn open(&self, peer: &Peer) -> Option<Cipher> {
-        let Self { recipient, ephemeral, masked } = self;
-        let private = peer.key_from(&recipient.escrow, |private| recipient.is_of(private)).await?;
-        mask(*masked, &private, ephemeral, [&recipient.public, ephemeral]).map(|key| Cipher::new(&key))
-    }
-}
-
 impl Spool {
+    /// The key of a run's files. `None` if no keeper answers.
+    pub(super) async fn unlock(&self, Lock { recipient, ephemeral, masked }: &Lock) -> Option<Key> {
+        // The keepers may have changed since the file was written.
+        let latest = self.saved().await.map(|it| it.recipient);
+        let latest = latest.filter(|it| it.public == recipient.public && it.escrow != recipient.escrow);
+        for Recipient { escrow, .. } in latest.iter().chain([recipient]) {
+            if let Some(private) = self.peer.key_from(escrow, |private| recipient.is_of(private)).await {
+                return mask(*masked, &private, ephemeral, [&recipient.public, ephemeral]);
+            }
+        }
+        None
+    }
+
+    async fn saved(&self) -> Option<Saved> {
+        let read = self.read_file(FILE.into()).await.ok()?;
+        saved::parse(KIND, &read).ok().flatten().map(|(saved, _)| saved)
+    }
+
     /// Gives the spool its lock, from the disk at once if that has a public key, and keeps the private half within reach.
     pub(super) async fn keep_a_lock(&self) {
-        let read = self.read_file(FILE.into()).await.unwrap_or_default();
-        let saved = saved::parse(KIND, &read).ok().flatten().map(|(saved, _)| saved);
+        let saved = self.saved().await;
         let (mut seen, mut current) = (saved.as_ref().and_then(|it| it.seen), saved.map(|it| it.recipient));
         *self.started_after.lock() = seen;
         current.iter().for_each(|recipient| self.lock_for(recipient));
         let (mut is_saved, warnings, mut waited) = (current.is_some(), Seldom::default(), Duration::ZERO);
-        let mut backoff = flow::Backoff::doubling(SHORTEST_PAUSE, CHECK_EVERY);
+        let (mut private, mut backoff) = (None, flow::Backoff::doubling(SHORTEST_PAUSE, CHECK_EVERY));
         loop {
-            let mut keepers = match &current {
-                Some(it) => self.peer.keepers_of(&it.escrow, |private| it.is_of(private)).await,
-                None => 0,
-            };
-            if keepers < ENOUGH_KEEPERS
-                && let Some((private, escrow)) = self.peer.key_in_escrow().await
-                && let Some(public) = public_of(&private).filter(|_| escrow.keepers() > keepers)
-            {
-                (keepers, is_saved) = (escrow.keepers(), false);
-                current = Some(Recipient { public, escrow });
-            }
+            let keepers = |of: &Option<Recipient>| of.as_ref().map(|it| self.peer.keepers(&it.escrow));
+            let (reviewed, before) = (current.clone(), keepers(&current));
+            let is_safe = self.review(&mut current, &mut private).await;
+            is_saved &= current == reviewed;
             match &current {
                 Some(recipient) if !is_saved => {
                     let saved = self.save(recipient, seen).await;
@@ -122,7 +122,7 @@ impl Spool {
                 ),
                 _ => {}
             }
-            if let Some(recipient) = current.as_ref().filter(|_| keepers > 0)
+            if let Some(recipient) = current.as_ref().filter(|_| private.is_some())
                 && let Some(now) = self.peer.checked_now().await
             {
                 seen = Some(time_of(now));
@@ -130,13 +130,39 @@ impl Spool {
                 _ = self.save(recipient, seen).await;
             }
             let pause = match is_saved {
-                true if keepers >= ENOUGH_KEEPERS => CHECK_EVERY,
+                true if is_safe => CHECK_EVERY,
                 true => backoff.next_pause(),
                 false => backoff.next_pause().min(LONGEST_PAUSE_WITHOUT_A_KEY),
             };
             waited += pause;
-            sleep(pause).await;
+            let has_changed = async {
+                sleep(SHORTEST_PAUSE).await;
+                while current == reviewed && keepers(&current) == before {
+                    sleep(LOOK_EVERY).await;
+                }
+            };
+            _ = timeout(pause, has_changed).await;
         }
+    }
+
+    /// Whether enough keepers have the `private` half. That gets further keepers rather than a successor, so the files that are
+    /// written stay readable.
+    async fn review(&self, current: &mut Option<Recipient>, private: &mut Option<Key>) -> bool {
+        let mut may_answer = 0;
+        if let Some(recipient) = current {
+            let review = self.peer.review(&recipient.escrow, *private, |it| recipient.is_of(it)).await;
+            (*private, recipient.escrow, may_answer) = (review.key, review.escrow, review.may_answer);
+            if private.is_some() {
+                return review.is_safe;
+            }
+        }
+        if let Some((key, escrow)) = self.peer.key_in_escrow().await
+            && let Some(public) = public_of(&key)
+            && (escrow.has_all_keepers() || escrow.keepers() > may_answer)
+        {
+            (*current, *private) = (Some(Recipient { public, escrow }), Some(key));
+        }
+        false
     }
 
     fn lock_for(&self, recipient: &Recipient) {

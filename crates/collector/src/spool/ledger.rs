@@ -28,6 +28,8 @@ pub struct Entry {
 
 /// What a file takes beyond its length: its stamp, and the rest of its last block.
 const OVERHEAD_BYTES: u64 = 4096;
+/// That of files which cannot be read yet.
+const UNKNOWN_TABLE: &str = "an unknown table";
 
 impl Ledger {
     /// What a listener's files take, with the overhead of one more.
@@ -70,7 +72,18 @@ impl Spool {
         self.waiting(|_| Label::default()).iter().map(|it| it.label.records).sum()
     }
 
-    pub(super) fn behind(&self) -> Vec<Behind> {
+    /// Also tells whether the directory has been listed.
+    pub(super) fn behind(&self) -> (Vec<Behind>, bool) {
+        // First, so that a file which is read meanwhile is not missed.
+        let (is_listed, has_unread) = {
+            let ledger = self.ledger.lock();
+            (ledger.is_listed, ledger.files.values().any(Option::is_none))
+        };
+        let unread = has_unread.then(|| Behind {
+            peer: self.peer.id().to_string(),
+            table: UNKNOWN_TABLE.into(),
+            ..Behind::default()
+        });
         let late = self.waiting(Lane::overdue).into_iter().filter(|it| it.label.records > 0);
         let describe = |Entry { source, label, bytes }| {
             let own_host = OwnHost::of(self.peer.net().address());
@@ -85,7 +98,7 @@ impl Spool {
                 since_seconds: label.since.unwrap_or(0) / 1_000_000,
             }
         };
-        late.map(describe).collect()
+        (late.map(describe).chain(unread).collect(), is_listed)
     }
 
     pub(super) fn register(&self, registry: &mut Registry) {

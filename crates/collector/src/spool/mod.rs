@@ -5,6 +5,7 @@
 //! new records. Both take their `route`, and keep a `pace`. Version 3 leaves the files alone, so they outlast a return to its binary.
 
 mod backlog;
+mod clock;
 mod companion;
 mod file;
 mod inherited;
@@ -47,6 +48,7 @@ pub struct Spool {
     lock: watch::Sender<Option<Lock>>,
     /// See [`file::Header::started_after`]. It is set before the lock.
     started_after: Mutex<Option<Time>>,
+    saving_a_start: tokio::sync::Mutex<()>,
     ledger: Mutex<Ledger>,
     /// By their ids, the batches whose counts for a companion have been kept, and that are not known to be committed.
     parted: watch::Sender<BTreeSet<u64>>,
@@ -60,10 +62,20 @@ pub struct Spool {
 
 impl Spool {
     pub fn new(peer: Peer, writes: TaskTracker) -> Arc<Self> {
-        let (key, (lock, started_after, ledger, parted, lanes, surveyed)) =
+        let (key, (lock, started_after, saving_a_start, ledger, parted, lanes, surveyed)) =
             (peer.host().random_key(), Default::default());
-        let spool =
-            Arc::new(Self { peer, key, lock, started_after, ledger, parted, lanes, surveyed, writes });
+        let spool = Arc::new(Self {
+            peer,
+            key,
+            lock,
+            started_after,
+            saving_a_start,
+            ledger,
+            parted,
+            lanes,
+            surveyed,
+            writes,
+        });
         let (for_metrics, for_status) = (spool.clone(), spool.clone());
         spool.peer.add_metrics(move |registry| for_metrics.register(registry));
         spool.peer.learn_of_backlogs_from(move || for_status.behind());

@@ -7,7 +7,7 @@ use arrow::datatypes::DataType;
 
 use super::column::Value;
 use super::rows::Rows;
-use super::{BodyError, Flaw, Place, Reading, as_text, csv};
+use super::{BodyError, Flaw, Place, Reading, as_text, as_utf8, csv};
 
 /// A signature, no flags, and no extension.
 pub const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
@@ -31,7 +31,12 @@ pub fn decode(
     room: usize,
 ) -> Result<RecordBatch, BodyError> {
     match form {
-        Form::Text(told) => csv::decode_as_told(without_end(as_text(body)?), names, told, reading, room),
+        Form::Text(told) => {
+            // A program's first value may begin with the character that marks a spreadsheet's CSV.
+            let is_of_values = told.quoting == csv::Quoting::Backslash && !told.has_header;
+            let text = if is_of_values { as_utf8(body)? } else { as_text(body)? };
+            csv::decode_as_told(without_end(text), names, told, reading, room)
+        }
         Form::Binary(spell) => binary(body, names, *spell, reading, room),
     }
 }

@@ -114,7 +114,9 @@ pub enum Flaw {
     QuotingUnsaid,
     #[error("this may be the empty string, since other values are written as \\N")]
     EmptyText,
-    #[error("this index of a data frame is kept as a range, which has another number of values than there are rows")]
+    #[error(
+        "this index of a data frame is kept as a range, which has another number of values than there are rows"
+    )]
     IndexOfOtherRows,
     #[error("the column is given twice")]
     Repeated,
@@ -162,7 +164,11 @@ pub fn decode_within(
 }
 
 fn as_text(body: &[u8]) -> Result<&str, BodyError> {
-    let text = str::from_utf8(body).map_err(|error| {
+    as_utf8(body).map(|text| text.strip_prefix('\u{feff}').unwrap_or(text))
+}
+
+fn as_utf8(body: &[u8]) -> Result<&str, BodyError> {
+    str::from_utf8(body).map_err(|error| {
         let before = &body[..error.valid_up_to()];
         let start = memchr::memrchr(b'\n', before).map_or(0, |newline| newline + 1);
         BodyError::Value {
@@ -170,8 +176,7 @@ fn as_text(body: &[u8]) -> Result<&str, BodyError> {
             column: format!("at byte {}", before.len() - start + 1),
             flaw: Flaw::Expected("UTF-8"),
         }
-    })?;
-    Ok(text.strip_prefix('\u{feff}').unwrap_or(text))
+    })
 }
 
 fn newlines(bytes: &[u8]) -> usize {

@@ -15,7 +15,7 @@ use super::PATIENCE;
 use crate::Peer;
 
 /// A listener with records that it could not commit in time.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Behind {
     pub peer: String,
     pub protocol: String,
@@ -38,7 +38,7 @@ pub struct ListenerStatus {
     pub unheard_peers: Vec<String>,
 }
 
-pub(crate) type Backlogs = OnceLock<Box<dyn Fn() -> Vec<Behind> + Send + Sync>>;
+pub(crate) type Backlogs = OnceLock<Box<dyn Fn() -> (Vec<Behind>, bool) + Send + Sync>>;
 
 #[derive(Default, Serialize, Deserialize)]
 struct Progress {
@@ -67,8 +67,11 @@ impl Request for HowFar {
 }
 
 impl Peer {
-    /// Only the first call counts.
-    pub fn learn_of_backlogs_from(&self, listeners: impl Fn() -> Vec<Behind> + Send + Sync + 'static) {
+    /// They also say whether that is all: until then the peer counts as unheard. Only the first call counts.
+    pub fn learn_of_backlogs_from(
+        &self,
+        listeners: impl Fn() -> (Vec<Behind>, bool) + Send + Sync + 'static,
+    ) {
         _ = self.0.backlogs.set(Box::new(listeners));
     }
 
@@ -86,8 +89,12 @@ impl Peer {
     }
 
     fn own_progress(&self) -> Progress {
-        let behind = self.0.backlogs.get().map_or_else(Vec::new, |backlogs| backlogs());
-        Progress { mirrors: self.0.reader.coverage(), behind, heard: [self.id()].into() }
+        let (behind, is_all) = self.0.backlogs.get().map(|backlogs| backlogs()).unwrap_or_default();
+        Progress {
+            mirrors: self.0.reader.coverage(),
+            behind,
+            heard: is_all.then(|| self.id()).into_iter().collect(),
+        }
     }
 
     pub(super) async fn progress(&self, view: &View) -> (Coverage, ListenerStatus) {

@@ -8,7 +8,7 @@ const ARRIVED: i128 = SENT + 9_000_000;
 
 /// A header, its host, app and process, and whether its time is kept.
 #[rustfmt::skip]
-const HEADERS: [(&str, [&str; 3], bool); 41] = [
+const HEADERS: [(&str, [&str; 3], bool); 43] = [
     ("417: sw1: Jan  6 15:00:00 Jakarta: %PORT-5-UP: ", ["sw1", "%PORT-5-UP", ""], false),
     ("417: sw1: *Jan  6 08:00:00.250: %PORT-5-UP: ", ["sw1", "%PORT-5-UP", ""], false),
     ("417: sw1: 000123: Jan  6 2027 08:00:00 UTC: %PORT-5-UP: ", ["sw1", "%PORT-5-UP", ""], true),

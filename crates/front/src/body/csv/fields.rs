@@ -37,7 +37,7 @@ impl<'a> Reader<'a> {
             self.rest = self.rest.trim_start_matches(' ');
         }
         let field = if self.rest.starts_with('"') {
-            Some(self.quoted()?)
+            Some(self.quoted(separator)?)
         } else {
             let end = self.rest.bytes().position(|byte| byte == separator || matches!(byte, b'\n' | b'\r'));
             let (field, rest) = self.rest.split_at(end.unwrap_or(self.rest.len()));
@@ -137,11 +137,11 @@ impl<'a> Reader<'a> {
         self.line += 1;
     }
 
-    fn quoted(&mut self) -> Result<Cow<'a, str>, Flaw> {
+    fn quoted(&mut self, separator: u8) -> Result<Cow<'a, str>, Flaw> {
         let inside = &self.rest[1..];
         let (field, _) =
             quoting::split_at_closing_quote(inside.as_bytes()).ok_or(Flaw::Expected("a closing quote"))?;
-        self.rest = inside[field.len() + 1..].trim_start_matches(' ');
+        self.rest = inside[field.len() + 1..].trim_start_matches(|it| it == ' ' && separator != b' ');
         self.line += newlines(field);
         Ok(quoting::without_doubled_quotes(&inside[..field.len()]))
     }
