@@ -1,5 +1,6 @@
-"""Spooled records stay readable, dated and known while the cluster changes around them. Bugs 3283, 3284 and 3285."""
+"""Spooled records stay readable, dated and known while the cluster changes around them. Bugs 3283 to 3285, and 3288."""
 import shutil
+import time
 from pathlib import Path
 
 import pytest
@@ -62,6 +63,21 @@ def test_remove_waits_for_a_file_that_cannot_be_read(start_cluster, tmp_path):
     with said.open("w") as file, program(cluster.binary, "remove", f"p{PEER}", "--cluster", cluster.directory, stdout=file, stderr=file) as leaving:
         eventually(lambda: "only copy of records" in said.read_text() or leaving.poll() is not None, "the command to end or to wait")
         assert leaving.poll() is None, said.read_text()
+
+
+def test_errors_of_reading_delete_no_file(cluster, tmp_path):
+    """The first file is in memory while it waits for its table. The second is read once that exists."""
+    listener = Listener(cluster, "syslog_udp", create=False)
+    for part in range(1, 4):
+        listener.send(b"<13>part %d" % part)
+        eventually(lambda part=part: f"}} {part}\n" in metric(cluster, "spool_records"), "the record to be on the disk")
+    file = max(spool_files(cluster), key=lambda it: int(it.name.partition("-")[2]))
+    shutil.move(file, tmp_path / "file")
+    file.symlink_to(file)
+    listener.create()
+    time.sleep(12)  # The errors last so long.
+    (tmp_path / "file").replace(file)
+    assert listener.answer(ONCE) == [[3, 3]]
 
 
 @pytest.mark.skipif(not FAKETIME, reason="it needs libfaketime")

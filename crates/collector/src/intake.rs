@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use host::Host;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::counters::Counters;
@@ -45,10 +44,10 @@ pub async fn run(
     host: Host,
     has_begun: CancellationToken,
 ) {
-    while let Some(first) = chunks.first().await {
+    while let Some((first, since)) = chunks.first().await {
         has_begun.cancel();
-        let (since, by_the_clock) = (Instant::now(), time_of(host.wall_clock()).micros());
-        let (all, weight) = chunks.fill(first).await;
+        let by_the_clock = time_of(host.wall_clock()).micros();
+        let (all, weight) = chunks.fill(first, since).await;
         let records = all.len() as u64;
         let mut label = Label { records, weight, since: Some(by_the_clock), ..Label::default() };
         label.note(all.iter().map(|record| record.sender));

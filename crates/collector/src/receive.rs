@@ -101,7 +101,16 @@ impl Receiver {
         let mut parser = exporters.map_or_else(|| Parser::new(self.listener.protocol), Parser::Netflow);
         let mut duplicates = Duplicates::new(self.counters.trail.clone());
         if let Some(wraps) = &self.wraps {
-            wraps.settle().await;
+            let mut settled = pin!(wraps.settle());
+            tokio::select! {
+                biased;
+                () = &mut settled => {}
+                _ = socket.readable() => {
+                    let came = Instant::now();
+                    settled.await;
+                    self.queue.note_held_since(came);
+                }
+            }
         }
         let mut tick = pin!(sleep_until(self.peer.host().next_tick()));
         loop {

@@ -12,9 +12,9 @@ use super::backlog::{Backlog, Batch, Chunk};
 use super::file::{Contents, Header};
 use super::{Label, Name, Opened, Route, Source, Spool, pace, warn_of_damage};
 use crate::cipher::Cipher;
+use crate::counters::Seldom;
 
-/// New records wait behind a file that cannot be read, so it is given up after so many seconds.
-const READ_ATTEMPTS: u32 = 10;
+const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
 
 pub struct Parcel {
     pub label: Label,
@@ -161,8 +161,10 @@ impl Lane {
         }
     }
 
+    /// An error says nothing of what the file holds, so only a file that is gone is given up.
     async fn read(&self, name: Name, batch: &Batch<Arc<Parcel>>) -> Vec<Opened> {
-        for _ in 0..READ_ATTEMPTS {
+        let warnings = Seldom::default();
+        loop {
             let (length, cipher) = (batch.length as usize, Cipher::new(&self.spool.key));
             let read = self.spool.on_disk(move |disk| {
                 let file = disk.open(&name.path())?;
@@ -177,9 +179,14 @@ impl Lane {
                     return chunks;
                 }
                 Err(error) if error.kind() == ErrorKind::NotFound => break,
-                Err(error) => tracing::warn!(file = name.path(), %error, "a listener cannot read its spool"),
+                Err(error) if warnings.is_due() => tracing::warn!(
+                    file = name.path(),
+                    %error,
+                    "a listener cannot read its spool, and later records wait; deleting this file gives up its records"
+                ),
+                Err(_) => {}
             }
-            sleep(Duration::from_secs(1)).await;
+            sleep(PAUSE_AFTER_ERROR).await;
         }
         warn_of_damage(name, batch.length as usize);
         Vec::new()

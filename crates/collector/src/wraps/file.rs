@@ -33,8 +33,8 @@ const BETWEEN_WRITES: Duration = Duration::from_millis(100);
 const BETWEEN_REWRITES: Duration = Duration::from_secs(5);
 /// After a whole cluster's restart, the key's keepers may come up later than this peer.
 const WAIT_FOR_KEEPERS: Duration = Duration::from_secs(60);
-/// Datagrams wait in the kernel for so long at most while the file is opened.
-const HOLD_DATAGRAMS: Duration = Duration::from_secs(2);
+/// Datagrams wait in the kernel for so long at most while the file is opened. They must still be spooled in time.
+const HOLD_DATAGRAMS: Duration = crate::intake::PATIENCE;
 
 /// The side that the socket's thread sees.
 #[derive(Default)]

@@ -56,7 +56,7 @@ fn a_total_counts_only_in_the_record_that_ends_its_flow() {
             (&[(TOTAL, 7), (REASON, 3)], "7 of final 7"),
             (&[(TOTAL, 7), (REASON, 4)], "7 of final 7"),
             (&[(TOTAL, 7), (REASON, 5)], "7 of final 7"),
-            (&[(TOTAL, 7), (REASON, 0x82)], "none of total 7"),
+            (&[(TOTAL, 7), (REASON, 0x82)], "none of total 7 NoEnd"),
             (&[(TOTAL, 7), (REASON, 0)], "none of total 7 NoEnd"),
             (&[(TOTAL, 7)], "none of total 7 NoEnd"),
             (&[(TOTAL, 7), (EVENT, 2)], "7 of final 7"),
