@@ -11,6 +11,7 @@ from listening import PEER, Listener, await_empty_spool, spool_files
 from trash.trash_helpers import FAKETIME
 
 ONCE = "SELECT count(*), count(DISTINCT message) FROM t"
+SLOW_CLOCK = ["FAKETIME=-400d", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1", "FAKETIME_FORCE_MONOTONIC_FIX=0"]
 
 
 def spool_20(listener):
@@ -87,7 +88,7 @@ def test_records_from_before_a_peer_learned_the_time_get_it_after_a_crash(start_
     listener, directory = Listener(cluster, "syslog_udp", create=False), Path(cluster.peers[PEER]["dir"])
     eventually((directory / "spool-key").exists, "the spool's key")
     cluster.kill(PEER)
-    cluster.peers[PEER]["argv"][:0] = ["env", f"LD_PRELOAD={FAKETIME[0]}", "FAKETIME=-400d", "FAKETIME_DONT_FAKE_MONOTONIC=1", "NO_FAKE_STAT=1", "FAKETIME_FORCE_MONOTONIC_FIX=0"]
+    cluster.peers[PEER]["argv"][:0] = ["env", f"LD_PRELOAD={FAKETIME[0]}", *SLOW_CLOCK]
     with cluster.while_frozen(*range(PEER)):
         cluster.restart(PEER, wait=False)
         eventually(lambda: cluster.listens(PEER) and metric(cluster, "received"), "the peer to start")
