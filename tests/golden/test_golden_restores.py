@@ -1,9 +1,10 @@
 """The clusters that earlier releases left are backups too."""
 import pytest
-from golden_cluster import NEWEST, RELEASES, THIRD_RELEASE, Golden, tended
+from golden_cluster import FOURTH_RELEASE, NEWEST, RELEASES, THIRD_RELEASE, Golden, tended
 
 from operator_tools import copy_out, put_back
 from recovery.restoring import declare, file_of, run_restore
+from versions.upgrading import BINARIES, NEEDS
 
 AFTER = 200_000_000_000_000
 COUNT, ROW = "SELECT count(*) FROM later", "a,b\n1,1\n"
@@ -41,4 +42,13 @@ def test_no_snapshot_just_after_copies_of_running_peers_at_floor_3_gets_a_second
         assert golden.answer(COUNT, snapshot=kept)["rows"] == [[1]]
         assert {golden.answer(COUNT, snapshot=it).get("error") for it in range(abandoned[0], abandoned[-1] + 1)} == {"unknown_snapshot"}
         assert golden.gate() == (NEWEST, NEWEST)
+        golden.check_answers()
+
+
+@NEEDS[4]
+def test_a_restore_that_version_4_declared_goes_on_with_this_binary(binary, tmp_path):
+    with tended(Golden(BINARIES[4], tmp_path, FOURTH_RELEASE)) as golden:
+        declare(golden, golden.members, AFTER)
+        golden.switch_to(binary)
+        assert golden.gate() == (NEWEST, NEWEST) and golden.answer("SELECT 1")["snapshot"] > AFTER
         golden.check_answers()
