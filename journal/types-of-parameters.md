@@ -18,7 +18,9 @@ Ours differed from PostgreSQL's in functions, in series and in arithmetic ([3020
 | refuse, as PostgreSQL does | It would break statements that are answered rightly today |
 | **describe an instant** | Chosen. A string in quotes is read so, and no driver loses what it sent. But asyncpg reads a naive time by its machine's zone, which is why 1039 had undone this. It does the same with PostgreSQL in `date($1)` |
 
-`$1 + INTERVAL '1 day'` is an interval in PostgreSQL if that is the parameter's first use. Here it is one only if no other use makes it a time, since the binder comes to `WHERE` before the select list.
+`$1 + INTERVAL '1 day'` makes the parameter an interval, if that is its first use. But the binder comes to `WHERE` before the select list, so a statement that then fails is bound again with that use last.
+At first that use always came last, with a NULL in its place. An independent tester showed that `now() - ($1 + INTERVAL '1 day')` then took the wrong overload.
+The same tester found that a function's text argument called for no type, and that `$1 BETWEEN day AND at` was counted as one use.
 
 **Not done.** A parameter that is written once and never described is still read as a string in quotes, by what it meets. Describing it first would read the catalog twice for every such statement.
 `tests/clients/test_types_of_parameters.py` holds the two ways to the same answers. `PARAMETER_PAIRS=2000` has it try all its pairs of uses.

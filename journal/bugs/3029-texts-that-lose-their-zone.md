@@ -12,6 +12,8 @@ An offset on each constant would not have been enough for a rollup, since `date_
 
 **Cost.** A definition with a zone is no query by itself. A peer of version 4 refuses both new spellings as `bad_sql`.
 
+The rollups of `SHOW TEXTS` are written by the same code, when they are dropped. `load --create` is in a file of its own, bug 3281.
+
 **Left as documented.** JSON and CSV keep their `Z`, since programs parse it. A view in UTC that is shown in UTC names no zone.
 
 **Tests.** `tests/times/test_texts_keep_their_zone.py`, and `tests/clients/test_the_console_does_not_mislead.py`.

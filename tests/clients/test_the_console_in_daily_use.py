@@ -24,7 +24,10 @@ def console(cluster):
     ("SELECT switch_id, date_trunc('hour', ts), sum(bytes) FROM flows GROUP BY 1, 2", "line", []),
     ("SELECT sum(bytes) AS total, extract(hour from ts) AS h FROM flows GROUP BY 2 ORDER BY 2", "bar", ["1", "2"]),
     ("WITH a AS (SELECT sum(bytes) s, subscriber_id + 1 n FROM flows GROUP BY n) SELECT * FROM a ORDER BY 1", "bar", ["2", "3"]),
-], ids=["numbers_as_keys", "a_late_time", "a_late_key", "the_time_second", "the_time_after_a_key", "a_computed_key", "a_key_of_a_cte"])
+    ("SELECT percentile_disc(0.95) WITHIN GROUP (ORDER BY bytes), subscriber_id FROM flows GROUP BY subscriber_id ORDER BY 2", "bar", ["1", "2"]),
+    ("WITH x (b, n) AS (SELECT sum(bytes), subscriber_id FROM flows GROUP BY 2) (SELECT b, n FROM x) ORDER BY 2", "bar", ["1", "2"]),
+], ids=["numbers_as_keys", "a_late_time", "a_late_key", "the_time_second", "the_time_after_a_key", "a_computed_key", "a_key_of_a_cte",
+        "within_group", "renamed_and_in_parentheses"])
 def test_the_chart_is_of_the_sum(console, sql, kind, labels):
     console.run(sql)
     drawn, named, [(_, heights)] = console.chart()

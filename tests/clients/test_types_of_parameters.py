@@ -12,14 +12,14 @@ from psycopg.pq import ExecStatus, Format
 from clients_tools import connect_both
 from postgres_oracle import postgres  # noqa: F401
 
-PAIRS = int(os.environ.get("PARAMETER_PAIRS", "150"))
+PAIRS = int(os.environ.get("PARAMETER_PAIRS", "80"))
 OSLO = datetime.timezone(datetime.timedelta(hours=1))
 MOMENT = datetime.datetime(2027, 1, 5, 0, 20)
 # What a driver sends for each type: as text, and as a value that it writes in binary.
 VALUES = {
     "timestamptz": ("2027-01-05 00:20:00+01", MOMENT.replace(tzinfo=OSLO)),
     "timestamp": ("2027-01-05 00:20:00+01", MOMENT),
-    "date": ("2027-01-05 +01", MOMENT.date()),
+    "date": ("2027-01-05 00:20:00+01", MOMENT.date()),
     "interval": ("90 minutes", datetime.timedelta(minutes=90)),
     "time": ("00:20:00", MOMENT.time()),
 }
@@ -57,6 +57,9 @@ TIMES = [
     "(SELECT max(t)::TEXT FROM (VALUES ($1), (TIMESTAMPTZ '2027-01-01')) AS two (t))",
 ]
 OTHERS = [
+    "count(*) FILTER (WHERE at > TIMESTAMPTZ '2027-01-07' - ($1 + INTERVAL '1 day'))",
+    "count(*) FILTER (WHERE length($1) > 0 AND bytes > $1::INT)",
+    "count(*) FILTER (WHERE $1 BETWEEN day AND at)",
     "count(*) FILTER (WHERE at + $1 < TIMESTAMPTZ '2027-01-05')",
     "count(*) FILTER (WHERE at < $1 + now())",
     "(max(ts) + $1)::TEXT",

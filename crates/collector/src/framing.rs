@@ -67,7 +67,10 @@ pub async fn opening(stream: &mut (impl AsyncBufRead + Unpin)) -> (Vec<u8>, Fram
 }
 
 /// The framing looks ahead in what is buffered, so the first bytes share a buffer with those that have come behind them.
-pub fn put_back<R: AsyncRead + Unpin>(mut first: Vec<u8>, mut stream: BufReader<R>) -> impl AsyncBufRead + Unpin {
+pub fn put_back<R: AsyncRead + Unpin>(
+    mut first: Vec<u8>,
+    mut stream: BufReader<R>,
+) -> impl AsyncBufRead + Unpin {
     first.extend(stream.buffer());
     stream.consume(stream.buffer().len());
     Cursor::new(first).chain(stream)
@@ -152,7 +155,8 @@ async fn line(
         let priority_follows = may_start_with_priority(after);
         too_long |= (bytes.len() + length) as u64 > LONGEST_MESSAGE;
         bytes.extend(if too_long { &[] } else { piece });
-        let is_open = *framing == Framing::Unknown || *framing == Framing::Nuls && !may_start_with_priority(&bytes);
+        let is_open =
+            *framing == Framing::Unknown || *framing == Framing::Nuls && !may_start_with_priority(&bytes);
         let goes_on_to_a_nul = is_open && goes_on_to_a_nul(after);
         stream.consume(length);
         let ends = match (last, *framing) {

@@ -27,7 +27,8 @@ impl Rate {
 
     /// Of a sample of this sample.
     pub fn then(self, next: Self) -> Option<Self> {
-        let [taken, of] = [(self.taken, next.taken), (self.of, next.of)].map(|(a, b)| u128::from(a) * u128::from(b));
+        let [taken, of] =
+            [(self.taken, next.taken), (self.of, next.of)].map(|(a, b)| u128::from(a) * u128::from(b));
         let surplus = u64::BITS.saturating_sub(of.leading_zeros());
         Self::new((taken >> surplus) as u64, (of >> surplus) as u64)
     }

@@ -169,9 +169,14 @@ impl Receiver {
         let socket = SockRef::from(writer.as_ref());
         let (mut parser, mut reader) = (Parser::new(self.listener.protocol), BufReader::new(reader));
         let read = async {
-            let Some((first, mut framing)) = self.read_on(&socket, framing::opening(&mut reader)).await else { return };
+            let Some((first, mut framing)) = self.read_on(&socket, framing::opening(&mut reader)).await
+            else {
+                return;
+            };
             let mut reader = framing::put_back(first, reader);
-            while let Some(Ok(Some(frame))) = self.read_on(&socket, framing::next(&mut reader, &mut framing)).await {
+            while let Some(Ok(Some(frame))) =
+                self.read_on(&socket, framing::next(&mut reader, &mut framing)).await
+            {
                 match frame {
                     // Some senders end a counted message with a newline or a NUL as well.
                     Frame::Whole(bytes) if matches!(bytes.trim_ascii(), [] | [0]) => {}

@@ -38,29 +38,55 @@ function itemOf(tokens) {
   return { value: tokens.slice(0, before === "as" ? -2 : -1), name: unquoted(last) };
 }
 
+const isQuery = (token) => Array.isArray(token) && (["select", "with"].includes(token[0]) || isQuery(token[0]));
+
+/** With the names of a list such as `(a, b)`, if that is one. */
+function renamed(selects, list) {
+  const names = Array.isArray(list) ? split(list, ",").map(columnIn) : [];
+  return selects.map((select) => ({ ...select, items: select.items.map((item, place) => ({ ...item, outerName: names[place] })) }));
+}
+
+function clausesOf(tokens) {
+  const clauses = {};
+  let clause = [];
+  for (const [place, token] of tokens.entries()) {
+    // Neither WITHIN GROUP nor IS DISTINCT FROM begins one.
+    const begins = CLAUSES.includes(token) && !clauses[token] && !["within", "distinct", "as", "."].includes(tokens[place - 1]);
+    if (begins) clause = clauses[token] = [];
+    else clause.push(token);
+  }
+  return clauses;
+}
+
 /** One for each side of a set operation: its `items`, its `keys`, and the `sources` that it reads. */
 function selectsIn(tree, outer = new Map()) {
   const ctes = new Map(outer);
-  for (const cte of split(tree.slice(1, tree[0] === "with" ? tree.indexOf("select") : 0), ",")) {
-    if (cte[1] === "as" && Array.isArray(cte.at(-1))) ctes.set(cte[0], selectsIn(cte.at(-1), ctes));
+  let rest = tree;
+  while (["with", ","].includes(rest[0]) && rest.some(isQuery)) {
+    const end = rest.findIndex(isQuery);
+    ctes.set(rest[1], renamed(selectsIn(rest[end], ctes), rest[2]));
+    rest = rest.slice(end + 1);
   }
-  return split(tree, "union", "intersect", "except").map((side) => {
-    const clauses = {};
-    let clause = [];
-    for (const token of side) CLAUSES.includes(token) && !clauses[token] ? (clause = clauses[token] = []) : clause.push(token);
-    const { select = [], from = [], group = [] } = clauses;
-    const isQuery = (token) => Array.isArray(token) && ["select", "with"].includes(token[0]);
+  return split(rest, "union", "intersect", "except").flatMap((written) => {
+    const side = written.slice(["all", "distinct"].includes(written[0]) ? 1 : 0);
+    if (isQuery(side[0])) return selectsIn(side[0], ctes);
+    const { select = [], from = [], group = [] } = clausesOf(side);
     const inSets = (key) => (Array.isArray(key.at(-1)) && [undefined, "rollup", "cube", "sets"].includes(key.at(-2)) ? split(key.at(-1), ",").flatMap(inSets) : [key]);
+    const sourceAt = (token, place) => {
+      const selects = isQuery(token) ? selectsIn(token, ctes) : ctes.get(token);
+      const [alias, list] = from.slice(place + 1).filter((it) => it !== "as");
+      return selects && isName(alias) && !["on", "using", "join"].includes(alias) && Array.isArray(list) ? renamed(selects, list) : selects;
+    };
     return {
-      items: split(select.slice(select[0] === "distinct" ? 1 : 0), ",").map(itemOf),
+      items: split(select.slice(select[0] !== "distinct" ? 0 : select[1] === "on" ? 3 : 1), ",").map(itemOf),
       keys: group.length > 0 ? split(group.slice(1), ",").flatMap(inSets) : [],
-      sources: from.map((token) => (isQuery(token) ? selectsIn(token, ctes) : ctes.get(token))).filter(Boolean),
+      sources: from.map(sourceAt).filter(Boolean),
     };
   });
 }
 
 /** The expressions that make a query's column, one for each side, and whether each is a key. A table's or a view's column has none. */
-function originsOf(selects, name, place = selects[0].items.findIndex((item) => item.name === name)) {
+function originsOf(selects, name, place = selects[0].items.findIndex((item) => (item.outerName ?? item.name) === name)) {
   return selects.flatMap(({ items, keys, sources }) => {
     const hasStar = items.some(({ value }) => value.at(-1) === "*");
     const item = hasStar ? (items.find((it) => it.name === name) ?? { value: [`"${name}"`], name }) : items[place];

@@ -303,18 +303,26 @@ impl Planner {
             self.binder(session, tables, now, &binding, Some(unbound)).statement(query, &filling)
         };
         let mut unbound = Unbound::default();
-        let mut plan = match bind(*query, &unbound) {
+        // Parsing it again is rare, where a copy would always take as much memory again.
+        let bind_again = |unbound: &Unbound| match parse(text, tables, session)?.0 {
+            Parsed::Query(query) | Parsed::Explain { query, .. } | Parsed::Store { query, .. } => {
+                bind(*query, unbound).map_err(SqlError::from)
+            }
+            _ => unreachable!("it is the same text"),
+        };
+        let mut plan = bind(*query, &unbound).map_err(SqlError::from);
+        if let (Err(_), Some(deferring)) = (&plan, unbound.deferring_shifts()) {
+            unbound = deferring;
+            plan = bind_again(&unbound);
+        }
+        let mut plan = match plan {
             // Only its run tells whether it gets this error or its first reply.
             Err(_) if may_be_a_retry => return Ok(Description::default()),
             plan => plan?,
         };
-        // Parsing it again is rare, where a copy would always take as much memory again.
-        if let Some(corrected) = unbound.corrected()
-            && let Parsed::Query(query) | Parsed::Explain { query, .. } | Parsed::Store { query, .. } =
-                parse(text, tables, session)?.0
-        {
+        if let Some(corrected) = unbound.corrected() {
             unbound = corrected;
-            plan = bind(*query, &unbound)?;
+            plan = bind_again(&unbound)?;
         }
         let columns = match is_explained {
             true => Output::text("plan", "").columns,

@@ -54,7 +54,11 @@ impl FrameIndex {
         if rows == 0 || length == Some(rows as i128) {
             return Ok(());
         }
-        Err(BodyError::Value { place: Place::Schema, column: self.name.clone(), flaw: Flaw::IndexOfOtherRows })
+        Err(BodyError::Value {
+            place: Place::Schema,
+            column: self.name.clone(),
+            flaw: Flaw::IndexOfOtherRows,
+        })
     }
 
     /// Of so many `rows` after those `before`, which must be among those that were [checked](Self::check).

@@ -114,7 +114,9 @@ pub enum Flaw {
     QuotingUnsaid,
     #[error("this may be the empty string, since other values are written as \\N")]
     EmptyText,
-    #[error("this index of a data frame is kept as a range, which has another number of values than there are rows")]
+    #[error(
+        "this index of a data frame is kept as a range, which has another number of values than there are rows"
+    )]
     IndexOfOtherRows,
     #[error("the column is given twice")]
     Repeated,

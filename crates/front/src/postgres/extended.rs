@@ -84,12 +84,19 @@ impl Prepared {
         self.parameter_types.iter().map(|&oid| values::unbound(oid)).collect()
     }
 
-    /// The places of the parameters that have no type, and are written more than once.
+    /// The places of the parameters that have no type, and are used more than once. `BETWEEN` uses what is before it twice.
     fn repeated_without_type(&self) -> BTreeSet<usize> {
         let mut seen = BTreeSet::new();
         let lacks_type =
             |place: &usize| self.parameter_types.get(*place).is_some_and(|&oid| values::is_unspecified(oid));
-        script::parameters(&self.text).filter(lacks_type).filter(|&place| !seen.insert(place)).collect()
+        let words = || {
+            script::Tokens { rest: &self.text }
+                .filter(|word| *word != ")" && !word.eq_ignore_ascii_case("not"))
+        };
+        let tested = words().zip(words().skip(1)).filter(|(_, next)| next.eq_ignore_ascii_case("between"));
+        let uses =
+            script::parameters(&self.text).chain(tested.flat_map(|(word, _)| script::parameters(word)));
+        uses.filter(lacks_type).filter(|&place| !seen.insert(place)).collect()
     }
 
     /// Whether the client will read a portal's rows by their true names and types.
@@ -218,8 +225,13 @@ fn fill_in_types(types: &mut [u32], description: &Description, is_chosen: impl F
     for (place, oid) in types.iter_mut().enumerate() {
         if values::is_unspecified(*oid) && is_chosen(place) {
             let found = description.parameters.get(&place).map_or(&Type::TEXT, |ty| postgres_type(ty));
-            // Clients know arrays of TEXT without asking about them.
-            *oid = if *found == Type::VARCHAR_ARRAY { Type::TEXT_ARRAY.oid() } else { found.oid() };
+            *oid = match *found {
+                // Clients know arrays of TEXT without asking about them.
+                Type::VARCHAR_ARRAY => Type::TEXT_ARRAY.oid(),
+                // PostgreSQL's functions and operators take TEXT.
+                Type::VARCHAR if !description.left_to_columns.contains(&place) => Type::TEXT.oid(),
+                _ => found.oid(),
+            };
         }
     }
 }

@@ -78,7 +78,8 @@ pub fn sift(chunk: &Chunk, rules: &Rules) -> anyhow::Result<Sifted> {
                 rows.push((bytes.clone(), format!("{}, line {line}, {flaw}", chunk.file)));
             }
             (Err(BodyError::Value { column, flaw, .. }), [Record { line, bytes }]) => {
-                let is_like_one = |layout| part::may_be_a_header(&body, layout, &chunk.reading(&rules.reading));
+                let is_like_one =
+                    |layout| part::may_be_a_header(&body, layout, &chunk.reading(&rules.reading));
                 let may_be_a_header =
                     flaw == Flaw::SecondHeader || chunk.layout.as_ref().map_or(Ok(false), is_like_one)?;
                 ensure!(

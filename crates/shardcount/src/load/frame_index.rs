@@ -24,7 +24,8 @@ pub fn with_columns(batches: Batches, indexes: Vec<FrameIndex>, rows: Option<usi
     };
     indexes.iter().try_for_each(|index| index.check(rows)).context("bad_rows")?;
     let added = indexes.iter().map(|index| Arc::new(Field::new(&index.name, DataType::Int64, true)));
-    let schema = Arc::new(Schema::new(Vec::from_iter(batches.schema().fields().iter().cloned().chain(added))));
+    let schema =
+        Arc::new(Schema::new(Vec::from_iter(batches.schema().fields().iter().cloned().chain(added))));
     let (wider, mut before) = (schema.clone(), 0);
     let widen = move |batch: Result<RecordBatch, ArrowError>| {
         let (_, mut columns, rows) = batch?.into_parts();

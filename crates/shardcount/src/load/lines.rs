@@ -105,7 +105,9 @@ fn cut(
         // A header without rows is checked too, since it may be rows that were taken for one.
         if rows > 0 || skipped == title_lines && header_lines > 0 {
             // A pipe is not waited for.
-            let goes_on = file.is_some() && !has_ended && has_numbers(input.fill_buf()?, csv.map_or(b',', |it| it.separator));
+            let goes_on = file.is_some()
+                && !has_ended
+                && has_numbers(input.fill_buf()?, csv.map_or(b',', |it| it.separator));
             held_bytes += body.len();
             held.push(Chunk {
                 layout: csv.cloned(),

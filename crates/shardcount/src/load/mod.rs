@@ -192,7 +192,8 @@ async fn open(
     name: &str,
 ) -> anyhow::Result<(Sender, Chunks)> {
     let epoch = args.epoch.as_deref().map(str::parse).transpose().map_err(anyhow::Error::msg)?;
-    let ignored = args.ignore.as_deref().map(str::parse::<Ignored>).transpose().map_err(anyhow::Error::msg)?;
+    let ignored =
+        args.ignore.as_deref().map(str::parse::<Ignored>).transpose().map_err(anyhow::Error::msg)?;
     let ignored = ignored.unwrap_or_default();
     let quoting = args.quoting.unwrap_or_default();
     // A resumed load replaces that file.
@@ -210,19 +211,20 @@ async fn open(
         let format = format.with_context(|| format!("give the --format of {}", path.display()))?;
         let quoting =
             args.quoting.unwrap_or(if cut::is_csv(path) { quoting } else { Quoting::UnsaidForTabs });
-        Ok(Input { path: path.clone(), format, quoting, ignored: ignored.clone(), partition: Partition::of(path)? })
+        Ok(Input {
+            path: path.clone(),
+            format,
+            quoting,
+            ignored: ignored.clone(),
+            partition: Partition::of(path)?,
+        })
     });
     let files = files.collect::<anyhow::Result<Vec<_>>>()?;
     let (Table { id, columns, closed_times, recovered_at }, unchecked) =
         table(args, &client, to.0, &files).await?;
     ensure!(to.1.is_none_or(|wanted| is_one_table(wanted, id)), "another replacement has begun");
-    let reading = Reading {
-        schema: check::schema(&columns)?,
-        epoch,
-        ignored,
-        quoting,
-        empty_rows: args.empty_rows(),
-    };
+    let reading =
+        Reading { schema: check::schema(&columns)?, epoch, ignored, quoting, empty_rows: args.empty_rows() };
     for unknown in partition::unknown_names(files.iter().map(|file| &file.partition), &reading) {
         eprintln!(
             "Note: the table has no column {}, so the folders of that name are passed over.",

@@ -24,7 +24,8 @@ impl Spelling {
         // A header that does not fit is reported when the chunk is checked.
         Some(Self {
             before,
-            settled: part::conventions(&chunk.body, layout, &chunk.reading(reading), chunk.goes_on).unwrap_or(before),
+            settled: part::conventions(&chunk.body, layout, &chunk.reading(reading), chunk.goes_on)
+                .unwrap_or(before),
         })
     }
 

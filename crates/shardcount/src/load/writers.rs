@@ -18,7 +18,9 @@ pub fn may_grow(mut file: &File) -> io::Result<bool> {
 fn has_a_writer(file: &File) -> bool {
     let Ok(path) = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())) else { return false };
     let entries = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
-    let is_same = |other: fs::Metadata| file.metadata().is_ok_and(|it| (it.dev(), it.ino()) == (other.dev(), other.ino()));
+    let is_same = |other: fs::Metadata| {
+        file.metadata().is_ok_and(|it| (it.dev(), it.ino()) == (other.dev(), other.ino()))
+    };
     // The names are compared first, since looking at another file can wait for its server.
     entries("/proc".into()).flat_map(|process| entries(process.join("fd"))).any(|link| {
         link.read_link().is_ok_and(|it| it.file_name() == path.file_name())

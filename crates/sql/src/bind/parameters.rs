@@ -35,8 +35,10 @@ pub(crate) struct Unbound {
     filled: RefCell<BTreeMap<usize, Vec<Type>>>,
     /// Those that were bound somewhere before they had a type.
     were_open: RefCell<BTreeSet<usize>>,
-    /// Those beside which an interval is added or subtracted. They are intervals too, unless any other use makes them times.
+    /// Those whose first use to be bound adds or subtracts an interval. That makes them intervals too.
     shifted: RefCell<BTreeSet<usize>>,
+    /// Whether such a use waits for the others, which may make the parameter a time.
+    defers_shifts: bool,
 }
 
 /// The place of a parameter, and the type that one use of it calls for.
@@ -138,6 +140,11 @@ impl Unbound {
         typed
     }
 
+    /// What to bind a statement with again that has failed, if PostgreSQL may have come to another use of a parameter first.
+    pub fn deferring_shifts(&self) -> Option<Self> {
+        (!self.shifted.borrow().is_empty()).then(|| Self { defers_shifts: true, ..Self::default() })
+    }
+
     /// What to bind the statement with again: if PostgreSQL would take a parameter for another number or another time, or if
     /// one was bound before it had its type.
     pub fn corrected(&self) -> Option<Self> {
@@ -167,14 +174,14 @@ impl Nodes<'_> {
     pub(super) fn fill_operands(&self, node: Expr) -> Result<Expr> {
         // Those that have a type already have a say in that of the others.
         let node = self.fill_chosen(node, |parameter| self.lacks_type(parameter).is_none())?;
-        match self.shifted_parameter(&node)? {
-            Some(place) if let Some(unbound) = self.binder.unbound => {
-                unbound.shifted.borrow_mut().insert(place);
+        if let (Some(place), Some(unbound)) = (self.shifted_parameter(&node)?, self.binder.unbound) {
+            unbound.shifted.borrow_mut().insert(place);
+            if unbound.defers_shifts {
                 unbound.were_open.borrow_mut().insert(place);
-                Ok(lit(ScalarValue::Null))
+                return Ok(lit(ScalarValue::Null));
             }
-            _ => self.fill_chosen(node, |_| true),
         }
+        self.fill_chosen(node, |_| true)
     }
 
     /// The place of a parameter that has no type yet.

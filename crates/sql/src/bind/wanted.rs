@@ -66,9 +66,13 @@ impl Nodes<'_> {
                 name if name.starts_with(char::is_alphabetic) => {
                     let known = operands.iter().filter(|operand| !is_parameter(operand));
                     let time = time_among(&known.map(|it| self.type_of(it)).collect::<Result<Vec<_>>>()?);
-                    let argument = |place| match argument_type(name, place, operands.len())? {
-                        ValueType::Timestamp => Some(time.clone()),
-                        other => Some(other.arrow()),
+                    // These take more than text where they take that.
+                    let takes_text = !matches!(name, "concat" | "concat_ws" | "time_bucket")
+                        && expr::functions::names().any(|known| known == name);
+                    let argument = |place| match argument_type(name, place, operands.len()) {
+                        Some(ValueType::Timestamp) => Some(time.clone()),
+                        Some(other) => Some(other.arrow()),
+                        None => takes_text.then_some(DataType::Utf8),
                     };
                     (0..operands.len()).map(argument).collect()
                 }

@@ -37,7 +37,10 @@ impl Fields<'_> {
 
     /// Of a field that a template may have several times.
     pub fn each(&self, name: Field) -> impl Iterator<Item = u64> {
-        self.forward.iter().filter(move |(known, _)| *known == name).filter_map(|(_, bytes)| whole_number(bytes))
+        self.forward
+            .iter()
+            .filter(move |(known, _)| *known == name)
+            .filter_map(|(_, bytes)| whole_number(bytes))
     }
 
     /// In milliseconds since 1970. An exporter that does not know it sends 0.

@@ -77,7 +77,8 @@ impl Reading<'_> {
             ..flow.reversed()
         });
         let mut add = |mut flow: Flow, way: Way, is_reverse| {
-            let sequel = self.report(&flow, way.counts, is_reverse).map_or(Sequel::None, |it| sequels.note(&it));
+            let sequel =
+                self.report(&flow, way.counts, is_reverse).map_or(Sequel::None, |it| sequels.note(&it));
             rows.extend((sequel == Sequel::ReplacesARunningFlow).then_some(Err(Loss::NoEnd)));
             if !tally.tells_of_its_end && way.counts.iter().flatten().any(awaits_its_end) {
                 flow.loss = Some(Loss::NoEnd);
@@ -144,9 +145,22 @@ impl Reading<'_> {
         let reason: u8 = fields.number(&[Field::FlowEndReason])?;
         let (written, start) = (identity::start(fields)?, flow.started?.micros());
         let variant = identity::of(fields, &self.times, flow, source, is_reverse).0.variant;
-        let ends = (flow.protocol, flow.src_ip, flow.src_port, flow.dst_ip, flow.dst_port, fields.bytes(Field::FlowId));
+        let ends = (
+            flow.protocol,
+            flow.src_ip,
+            flow.src_port,
+            flow.dst_ip,
+            flow.dst_port,
+            fields.bytes(Field::FlowId),
+        );
         let ends = xxh3_128(&format::encode(&(source, is_reverse, variant, ends)));
-        Some(sequels::Report { ends, flow: xxh3_64(written), start, counts, has_fallen_idle: reason == IDLE_TIMEOUT })
+        Some(sequels::Report {
+            ends,
+            flow: xxh3_64(written),
+            start,
+            counts,
+            has_fallen_idle: reason == IDLE_TIMEOUT,
+        })
     }
 
     /// `None` unless a count may wrap, or is part of one that may.

@@ -49,7 +49,10 @@ impl<'a> Message<'a> {
 
     /// Past its `seconds`. Only version 5 has them.
     pub fn micros(&self) -> u32 {
-        word(self.header, 12).filter(|&nanos| self.version == Version::V5 && nanos < 1_000_000_000).unwrap_or(0) / 1000
+        word(self.header, 12)
+            .filter(|&nanos| self.version == Version::V5 && nanos < 1_000_000_000)
+            .unwrap_or(0)
+            / 1000
     }
 
     /// Each set's number and content. A last `None` stands for what cannot be cut into sets.

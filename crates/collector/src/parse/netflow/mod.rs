@@ -134,7 +134,15 @@ impl Exporters {
         let limit = if exporter.streams.is_empty() { BYTES_FOR_NEWCOMERS } else { MAX_BYTES };
         let (before, missed, has_news) = (exporter.bytes, &mut self.missed, &mut self.has_news);
         let (now, may_grow) = (self.now, self.bytes < limit);
-        let context = Context { arrival, now, may_grow, missed, has_news, wanted: &self.wanted, sequels: &mut self.sequels };
+        let context = Context {
+            arrival,
+            now,
+            may_grow,
+            missed,
+            has_news,
+            wanted: &self.wanted,
+            sequels: &mut self.sequels,
+        };
         let parsed = exporter.read(message, context);
         self.bytes = (self.bytes + exporter.bytes).saturating_sub(before);
         if exporter.streams.is_empty() {

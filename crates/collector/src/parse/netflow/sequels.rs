@@ -51,7 +51,8 @@ pub struct Sequels {
 impl Sequels {
     pub fn note(&mut self, report: &Report) -> Sequel {
         let Report { ends, flow, start, counts, has_fallen_idle } = *report;
-        let counts = counts.map(|count| count.filter(|it| matches!(it.meaning, Meaning::Total | Meaning::Final)));
+        let counts =
+            counts.map(|count| count.filter(|it| matches!(it.meaning, Meaning::Total | Meaning::Final)));
         let totals = counts.map(|count| count.map_or(0, |it| it.value));
         let is_running = counts.iter().flatten().any(|it| it.meaning == Meaning::Total);
         let may_wrap = counts.iter().flatten().any(|it| it.bits < 64);

@@ -263,7 +263,10 @@ impl Stream {
     fn check_deltas(&mut self, rows: &mut [Parsed]) {
         let mut flows = rows.iter().flatten().filter_map(Record::flow);
         self.fills_deltas = self.fills_deltas
-            || flows.any(|it| it.reported_as() == Some(Meaning::Delta) && it.reported_bytes.max(it.reported_packets) > Some(0));
+            || flows.any(|it| {
+                it.reported_as() == Some(Meaning::Delta)
+                    && it.reported_bytes.max(it.reported_packets) > Some(0)
+            });
         for record in rows.iter_mut().flatten().filter(|_| !self.fills_deltas) {
             if let Content::Flow(flow) = &mut record.content
                 && flow.reported_as() == Some(Meaning::Idle)
@@ -348,6 +351,7 @@ impl Stream {
     ) {
         let (arrival, times) = (context.arrival, Times::of(fields, message, self.booted_ms));
         let rate = arrival.declared.rate(announced);
-        Reading { fields, arrival, domain: self.domain, times, rate, wanted: context.wanted }.rows(context.sequels, rows);
+        Reading { fields, arrival, domain: self.domain, times, rate, wanted: context.wanted }
+            .rows(context.sequels, rows);
     }
 }

@@ -43,11 +43,12 @@ impl Times {
             booted_ms.map(|booted| (u64::from(message.seconds) * 1000).wrapping_sub(booted) as u32);
         let from_uptime = |then| Some(exported - between(then, message.uptime_ms.or(since_boot))?);
         let before_export = |name| Some(exported - fields.number::<i128>(&[name])?);
-        let [first, last] = match [Field::FlowStartSysUpTime, Field::FlowEndSysUpTime].map(|it| fields.number(&[it])) {
-            // No flow has ended by the time of the boot.
-            [first, Some(0)] => [first.filter(|&first| first != 0), None],
-            known => known,
-        };
+        let [first, last] =
+            match [Field::FlowStartSysUpTime, Field::FlowEndSysUpTime].map(|it| fields.number(&[it])) {
+                // No flow has ended by the time of the boot.
+                [first, Some(0)] => [first.filter(|&first| first != 0), None],
+                known => known,
+            };
 
         let fixed_end = date(fields, END).or_else(|| from_uptime(last));
         // An exporter that does not know a start sends 0, from which no end can be counted.

@@ -109,7 +109,12 @@ fn host(text: &str) -> Option<(&str, &str)> {
     let (word, rest) = first_word(text);
     let is_host = if is_address(word) || word.strip_suffix(':').is_some_and(is_address) {
         true
-    } else if word.is_empty() || word.ends_with(':') || word.starts_with(['%', '+']) || is_negative(word) || word.contains('[') {
+    } else if word.is_empty()
+        || word.ends_with(':')
+        || word.starts_with(['%', '+'])
+        || is_negative(word)
+        || word.contains('[')
+    {
         false
     } else if word.contains(':') {
         // A MAC address, or an IPv6 address with its zone.

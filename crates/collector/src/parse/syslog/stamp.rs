@@ -76,7 +76,8 @@ pub fn read(text: &str, arrival: Time) -> Option<Stamp<'_>> {
 fn start_of_the_text(text: &str, found: &Captures) -> Option<usize> {
     let number = found.name("hours").or(found.name("name").and(found.name("offset")))?;
     let (before, digits) = (&text[..number.start()], &number.as_str()[1..]);
-    let stands_alone = before.strip_suffix(' ').is_some_and(|it| it.ends_with(|it: char| it.is_ascii_digit()));
+    let stands_alone =
+        before.strip_suffix(' ').is_some_and(|it| it.ends_with(|it: char| it.is_ascii_digit()));
     let is_text = stands_alone
         && !digits.starts_with('0')
         && !digits.contains(':')

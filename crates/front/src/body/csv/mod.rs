@@ -48,7 +48,9 @@ pub(super) fn decode(text: &str, reading: &Reading, room: usize) -> Result<Recor
 fn may_be_plain(text: &str, reading: &Reading) -> bool {
     match reading.quoting {
         Quoting::Unsaid | Quoting::Csv => true,
-        Quoting::UnsaidForTabs => text.lines().next().is_some_and(|header| header.contains(',') && !header.contains(['\t', '|'])),
+        Quoting::UnsaidForTabs => {
+            text.lines().next().is_some_and(|header| header.contains(',') && !header.contains(['\t', '|']))
+        }
         Quoting::Backslash | Quoting::None => false,
     }
 }

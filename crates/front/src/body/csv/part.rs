@@ -11,11 +11,20 @@ use crate::body::{BodyError, Reading, as_text};
 
 /// A part begins with the file's header, whatever the row below that looks like.
 fn body_of<'a>(text: &'a str, layout: &Layout, reading: &Reading) -> Result<Body<'a>, BodyError> {
-    Body::with(text, Layout::at((0, layout.separator), text, Some(&reading.schema), reading.quoting)?, reading)
+    Body::with(
+        text,
+        Layout::at((0, layout.separator), text, Some(&reading.schema), reading.quoting)?,
+        reading,
+    )
 }
 
 /// What the rows of this part show. If the file `goes_on`, none of them is its last.
-pub fn conventions(body: &[u8], layout: &Layout, reading: &Reading, goes_on: bool) -> Result<Conventions, BodyError> {
+pub fn conventions(
+    body: &[u8],
+    layout: &Layout,
+    reading: &Reading,
+    goes_on: bool,
+) -> Result<Conventions, BodyError> {
     let mut conventions = body_of(&String::from_utf8_lossy(body), layout, reading)?.conventions();
     if goes_on {
         conventions.sums.go_on();

@@ -56,7 +56,9 @@ impl Quoting {
         let value = before.rsplit(|&byte| byte == separator).next().unwrap_or_default();
         match self {
             Self::Backslash => value.iter().rev().take_while(|&&byte| byte == b'\\').count() % 2 == 0,
-            Self::Unsaid | Self::UnsaidForTabs => unescaped(&String::from_utf8_lossy(value), separator).is_ok(),
+            Self::Unsaid | Self::UnsaidForTabs => {
+                unescaped(&String::from_utf8_lossy(value), separator).is_ok()
+            }
             Self::Csv | Self::None => false,
         }
     }

@@ -121,7 +121,8 @@ impl<'a> Rates<'a> {
                 }
             }
         }
-        let mut near = Vec::from_iter(all().filter_map(|it| Some((origin(stream, it)?, &it.samplers.sequences))));
+        let mut near =
+            Vec::from_iter(all().filter_map(|it| Some((origin(stream, it)?, &it.samplers.sequences))));
         near.sort_by_key(|&(origin, _)| Reverse(origin));
         Self { candidates, sequences: near.into_iter().map(|it| it.1).collect(), is_incomplete }
     }
