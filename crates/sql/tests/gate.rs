@@ -54,6 +54,9 @@ fn what_version_4_lacks_is_queried_at_once_and_waits_for_the_floor_in_a_view() {
     for query in [
         "SELECT time_bucket_gapfill ('1 hour', ts) AS at, count(*) FROM t WHERE ts >= '2027-01-01' AND ts < '2027-01-02' GROUP BY 1",
         "SELECT count(*) FROM t WHERE text::INET <<= any /* all */ (ARRAY['10.0.0.0/8']::CIDR[])",
+        "SELECT format('%s!', text) AS loud, count(*) FROM t GROUP BY 1",
+        "SELECT pg_catalog.has_table_privilege('t', 'select') AS may",
+        "SELECT count(*) FROM pg_depend",
     ] {
         let plans =
             |text: &str| gates.map(|gate| Planner::shared().plan(text, &Cluster(gate), UNIX_EPOCH).is_ok());

@@ -115,11 +115,20 @@ fn as_written(text: &str, parameters: &[crate::Parameter]) -> Result<AsWritten, 
 
 /// Names something in a query's text that earlier versions cannot read.
 pub(crate) fn came_with_version_5(text: &str) -> Result<Option<&'static str>, SqlError> {
-    use crate::bind::gapfill::NAME;
+    const FUNCTIONS: &str = "time_bucket_gapfill format pg_get_partkeydef has_table_privilege \
+        has_any_column_privilege has_schema_privilege has_database_privilege";
+    const TABLES: &str = "pg_depend pg_policies pg_shdescription pg_stat_user_tables";
+    let among = |names: &'static str, token: &Token| match token {
+        Token::Word(word) => names.split(' ').find(|name| word.value.eq_ignore_ascii_case(name)),
+        _ => None,
+    };
     let tokens = system::unqualify(tokenize(text)?);
-    Ok(tokens.array_windows().find_map(|three| match three.each_ref().map(|it| &it.token) {
-        [Token::Word(word), Token::LParen, _] if word.value.eq_ignore_ascii_case(NAME) => Some(NAME),
-        next => dialect::start_of_networks(next).map(|_| "a list of networks"),
+    let table = tokens.iter().find_map(|it| among(TABLES, &it.token));
+    Ok(table.or_else(|| {
+        tokens.array_windows().find_map(|three| match three.each_ref().map(|it| &it.token) {
+            [word, Token::LParen, _] if let Some(name) = among(FUNCTIONS, word) => Some(name),
+            next => dialect::start_of_networks(next).map(|_| "a list of networks"),
+        })
     }))
 }
 
