@@ -12,6 +12,8 @@
 
 [An earlier design](../flows-counted-once.md) subtracted running totals, and failed since a listener had to guess what others had counted. This one subtracts only what the same listener has itself counted for that very flow, so forgetting can never make a sum too small.
 
+A tester of the fix found four gaps, which are mended: a sequence hid a rate that named no selector, unused fields of hashes became a rate, flags that had grown parted a flow in two, and a way back that had not grown counted again.
+
 **Cost.** About 3 MiB for a listener that gets totals, and a further record in its file of exporters, which version 4 passes over. `no_end` and `no_delta` can rise with nothing lost: behind a balancer, and just after a restart.
 
 **What is left.** A total that goes on after an idle timeout counts again if the earlier end went to another listener, came before a restart or has been forgotten, or had the very same totals.

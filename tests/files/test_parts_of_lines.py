@@ -1,11 +1,12 @@
 """Every line of CSV is stored whole, or is refused. Bugs 3011 and 3024."""
 import itertools
 import re
+import subprocess
 
 import pytest
 
 from clients_tools import connect
-from cluster import refused
+from cluster import PATIENCE, refused
 from known_issues import BugShown, open_bug, shows_the_bug
 
 NUMBERS = itertools.count()
@@ -46,6 +47,16 @@ def test_a_line_that_is_still_being_written_waits_for_a_resumed_load(cluster, tm
         writer.write("345")
     cluster.command("load", table, file, "--batch-rows", batch_rows, "--resume", re.search(r"--resume (\w+)", said)[1])
     assert rows(cluster, table) == [["a", 1], ["b", 12345]]
+
+
+def test_a_writer_may_hand_its_file_over_and_a_class_is_a_text(cluster, tmp_path):
+    table = new_table(cluster, "host VARCHAR, class VARCHAR, n INT")
+    with (tmp_path / "rows").open("w+") as file:
+        file.write("host,class,n\na,5xx,1\nb,4xx,timeout\nc,2xx,3")
+        file.seek(0)
+        argv = [cluster.binary, "load", table, "-", "--format", "csv", "--bad-rows", tmp_path / "bad.csv", "--cluster", cluster.directory]
+        subprocess.run(argv, stdin=file, check=True, timeout=PATIENCE)
+    assert rows(cluster, table) == [["a", "5xx", 1], ["c", "2xx", 3]]
 
 
 def test_totals_amid_the_rows_of_a_body_are_refused(cluster):

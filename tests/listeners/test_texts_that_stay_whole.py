@@ -13,6 +13,6 @@ def test_a_connections_first_message_of_many_lines_is_one_row(cluster):
 
 
 def test_a_number_at_the_start_of_the_text_is_no_zone(cluster):
-    listener, texts = Listener(cluster, "syslog_udp"), ["+1000 packets dropped", "-12 dBm on port 3"]
+    listener, texts = Listener(cluster, "syslog_udp"), ["+1500 packets dropped", "-12 dBm on port 3"]
     listener.send(*(f"<13>Jan  6 05:00:00 {text}".encode() for text in texts))
     assert listener.answer("SELECT message, max(host), max(ts) > now() - INTERVAL '1 hour' FROM t GROUP BY 1 ORDER BY 1") == [[it, None, True] for it in texts]

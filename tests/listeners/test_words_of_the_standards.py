@@ -37,6 +37,12 @@ def test_a_total_that_goes_on_after_an_idle_timeout_counts_once(cluster):
     assert listener.rows(BY_PORT) == [[1, 1500], [2, 1500], [3, 2400], [4, 1400]]
 
 
+def test_a_flow_goes_on_though_its_flags_grow_and_its_replies_do_not(cluster):
+    listener = Listener(cluster, "netflow", outgoing_counts={"127.0.0.1": "replies"})
+    assert send(listener, *(report(total, IDLE) | {FLAGS: flags, (171, 8): 500} for total, flags in [(1000, 0x02), (1400, 0x12)])) == {}
+    assert listener.rows("SELECT sum(bytes) FROM t") == [[1900]]
+
+
 @open_bug(3025, raises=BugShown)
 def test_a_total_that_goes_on_after_an_idle_timeout_and_a_restart_counts_once(cluster):
     listener = Listener(cluster, "netflow")
@@ -64,6 +70,12 @@ def test_rates_of_flows_and_of_hashes(cluster):
     announced = message(10, 1, *(it for n, option in enumerate(options, 256) for it in (template(10, n, option, scopes=1), data(n, option))))
     sampled = flows(10, *(FLOW | {SRC_PORT: selector, SELECTOR: selector} for selector in (1, 2, 3)), sequence=3)
     assert heard(cluster, "netflow", BY_PORT, announced, sampled) == [[1, 100_000], [2, 10_000], [3, 4000]]
+
+
+def test_a_rate_holds_beside_a_sequence_and_unused_fields_of_hashes(cluster):
+    options = [{DOMAIN: 1, (304, 2): 1, TAKEN: 1, SKIPPED: 99}, {DOMAIN: 1, (330, 8): 65535, (331, 8): 0, (332, 8): 0}, {SEQUENCE: 1, SELECTOR: 7}]
+    announced = message(10, 1, *(it for n, option in enumerate(options, 256) for it in (template(10, n, option, scopes=1), data(n, option))))
+    assert heard(cluster, "netflow", "SELECT sum(bytes) FROM t", announced, flows(10, FLOW | {SEQUENCE: 1}, sequence=3)) == [[100_000]]
 
 
 def test_flows_that_name_their_selection_sequence_also_after_a_restart(cluster):

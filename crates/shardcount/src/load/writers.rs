@@ -16,7 +16,11 @@ pub fn may_grow(mut file: &File) -> io::Result<bool> {
 
 /// Among the processes that this one may look into.
 fn has_a_writer(file: &File) -> bool {
-    let Ok(path) = fs::read_link(format!("/proc/self/fd/{}", file.as_raw_fd())) else { return false };
+    let own = PathBuf::from(format!("/proc/self/fd/{}", file.as_raw_fd()));
+    let is_for_writing =
+        |link: &PathBuf| link.symlink_metadata().is_ok_and(|it| it.mode() & FOR_WRITING != 0);
+    // A writer that gives its own descriptor as standard input has handed the file over.
+    let Some(path) = own.read_link().ok().filter(|_| !is_for_writing(&own)) else { return false };
     let entries = |folder: PathBuf| fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path());
     let is_same = |other: fs::Metadata| {
         file.metadata().is_ok_and(|it| (it.dev(), it.ino()) == (other.dev(), other.ino()))
@@ -24,7 +28,7 @@ fn has_a_writer(file: &File) -> bool {
     // The names are compared first, since looking at another file can wait for its server.
     entries("/proc".into()).flat_map(|process| entries(process.join("fd"))).any(|link| {
         link.read_link().is_ok_and(|it| it.file_name() == path.file_name())
-            && link.symlink_metadata().is_ok_and(|it| it.mode() & FOR_WRITING != 0)
+            && is_for_writing(&link)
             && link.metadata().is_ok_and(is_same)
     })
 }

@@ -76,9 +76,12 @@ impl Reading<'_> {
             further: back.further(self.wanted),
             ..flow.reversed()
         });
+        let all_counts = [tally.forward, tally.reverse].into_iter().flat_map(|way| way.counts).flatten();
+        let both_ways = all_counts.fold(0, |sum: u64, count| sum.wrapping_add(count.value));
         let mut add = |mut flow: Flow, way: Way, is_reverse| {
-            let sequel =
-                self.report(&flow, way.counts, is_reverse).map_or(Sequel::None, |it| sequels.note(&it));
+            let sequel = self
+                .report(&flow, way.counts, both_ways, is_reverse)
+                .map_or(Sequel::None, |it| sequels.note(&it));
             rows.extend((sequel == Sequel::ReplacesARunningFlow).then_some(Err(Loss::NoEnd)));
             if !tally.tells_of_its_end && way.counts.iter().flatten().any(awaits_its_end) {
                 flow.loss = Some(Loss::NoEnd);
@@ -139,12 +142,20 @@ impl Reading<'_> {
     }
 
     /// `None` unless the record has totals, a start, and a reason for which it was sent.
-    fn report(&self, flow: &Flow, counts: Counts, is_reverse: bool) -> Option<sequels::Report> {
+    fn report(
+        &self,
+        flow: &Flow,
+        counts: Counts,
+        both_ways: u64,
+        is_reverse: bool,
+    ) -> Option<sequels::Report> {
         counts.iter().flatten().find(|count| matches!(count.meaning, Meaning::Total | Meaning::Final))?;
         let (fields, source) = (self.fields, (self.arrival.sender.ip(), self.domain));
         let reason: u8 = fields.number(&[Field::FlowEndReason])?;
         let (written, start) = (identity::start(fields)?, flow.started?.micros());
-        let variant = identity::of(fields, &self.times, flow, source, is_reverse).0.variant;
+        // A flow's flags grow.
+        let without_flags = &Flow { is_egress: flow.is_egress, ..Flow::default() };
+        let variant = identity::of(fields, &self.times, without_flags, source, is_reverse).0.variant;
         let ends = (
             flow.protocol,
             flow.src_ip,
@@ -161,6 +172,7 @@ impl Reading<'_> {
             flow: xxh3_64(written),
             start,
             counts,
+            both_ways,
             has_fallen_idle: reason == IDLE_TIMEOUT,
         })
     }

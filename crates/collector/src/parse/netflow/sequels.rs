@@ -19,6 +19,8 @@ pub struct Report {
     pub flow: u64,
     pub start: i64,
     pub counts: Counts,
+    /// The sum of all the record's counts, also of the other way.
+    pub both_ways: u64,
     pub has_fallen_idle: bool,
 }
 
@@ -38,8 +40,8 @@ struct Earlier {
     flow: u64,
     start: i64,
     is_running: bool,
-    /// The totals when it last fell idle.
-    counted: Option<[u64; 2]>,
+    /// The totals when it last fell idle, and [`Report::both_ways`] then.
+    counted: Option<([u64; 2], u64)>,
 }
 
 #[derive(Default)]
@@ -50,7 +52,7 @@ pub struct Sequels {
 
 impl Sequels {
     pub fn note(&mut self, report: &Report) -> Sequel {
-        let Report { ends, flow, start, counts, has_fallen_idle } = *report;
+        let Report { ends, flow, start, counts, both_ways, has_fallen_idle } = *report;
         let counts =
             counts.map(|count| count.filter(|it| matches!(it.meaning, Meaning::Total | Meaning::Final)));
         let totals = counts.map(|count| count.map_or(0, |it| it.value));
@@ -66,7 +68,7 @@ impl Sequels {
             }
             (Some(Earlier { is_running: true, .. }), _) if own.is_none() => Sequel::ReplacesARunningFlow,
             // Two flows may be alike in every field.
-            (Some(earlier), Some(counted)) if !is_running && totals != counted => {
+            (Some(earlier), Some(then @ (counted, _))) if !is_running && (totals, both_ways) != then => {
                 if totals.iter().zip(counted).any(|(&now, then)| now < then) {
                     self.keep(ends, earlier);
                     return Sequel::Unclear;
@@ -78,7 +80,7 @@ impl Sequels {
         if is_running {
             self.keep(ends, Earlier { flow, start, is_running, counted });
         } else if has_fallen_idle || counted.is_some() {
-            self.keep(ends, Earlier { flow, start, is_running, counted: Some(totals) });
+            self.keep(ends, Earlier { flow, start, is_running, counted: Some((totals, both_ways)) });
         }
         sequel
     }

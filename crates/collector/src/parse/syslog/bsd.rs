@@ -130,8 +130,10 @@ fn is_negative(word: &str) -> bool {
     word.strip_prefix('-').is_some_and(|digits| digits.starts_with(|c: char| c.is_ascii_digit()))
 }
 
-pub fn has_host_and_tag(text: &str) -> bool {
-    host(text).is_some_and(|(_, rest)| plain_tag(rest).is_some())
+/// A host and a tag, or a tag that no word of a text is like.
+pub fn is_rest_of_a_header(text: &str) -> bool {
+    host(text).is_some_and(|(_, rest)| plain_tag(rest.trim_start_matches([':', ' '])).is_some())
+        || plain_tag(text).is_some_and(|tag| tag.pid.is_some() || is_mnemonic(tag))
 }
 
 /// As RFC 3164 has it, any first word after the host is the tag.

@@ -37,6 +37,9 @@ const YEARS: [&str; 7] =
     ["year", "year_first", "year_inside", "year_before", "year_after", "year_behind", "year_last"];
 const OFFSETS: [&str; 5] = ["offset", "offset_before", "short_offset", "numbered_zone", "hours"];
 
+/// Those of real zones that have four digits and no leading zero.
+const FAR_OFFSETS: [&str; 8] = ["1000", "1030", "1100", "1200", "1245", "1300", "1345", "1400"];
+
 /// Those with only one meaning. `AST`, `BST`, `CDT`, `CST`, `IST` and `PST` each have several.
 #[rustfmt::skip]
 const ZONES: [(&str, &str); 19] = [
@@ -81,8 +84,9 @@ fn start_of_the_text(text: &str, found: &Captures) -> Option<usize> {
     let is_text = stands_alone
         && !digits.starts_with('0')
         && !digits.contains(':')
+        && !FAR_OFFSETS.contains(&digits)
         && found.name("end").is_some_and(|end| end.start() == number.end() && !end.as_str().starts_with(':'))
-        && !bsd::has_host_and_tag(text[number.end()..].trim_start());
+        && !bsd::is_rest_of_a_header(text[number.end()..].trim_start());
     is_text.then_some(number.start())
 }
 

@@ -8,7 +8,7 @@ const ARRIVED: i128 = SENT + 9_000_000;
 
 /// A header, its host, app and process, and whether its time is kept.
 #[rustfmt::skip]
-const HEADERS: [(&str, [&str; 3], bool); 43] = [
+const HEADERS: [(&str, [&str; 3], bool); 44] = [
     ("417: sw1: Jan  6 15:00:00 Jakarta: %PORT-5-UP: ", ["sw1", "%PORT-5-UP", ""], false),
     ("417: sw1: *Jan  6 08:00:00.250: %PORT-5-UP: ", ["sw1", "%PORT-5-UP", ""], false),
     ("417: sw1: 000123: Jan  6 2027 08:00:00 UTC: %PORT-5-UP: ", ["sw1", "%PORT-5-UP", ""], true),
@@ -19,7 +19,8 @@ const HEADERS: [(&str, [&str; 3], bool); 43] = [
     ("Jan  6 05:00:00 -03 sw1 su[7]: ", ["sw1", "su", "7"], true),
     ("Jan  6 05:00:00 -03 su: ", ["", "su", ""], true),
     ("Jan  6 19:00:00 +11 sw1 su: ", ["sw1", "su", ""], true),
-    ("Jan  6 18:00:00 +1000 sw1 su: ", ["sw1", "su", ""], true),
+    ("Jan  6 19:00:00 +11 su[7]: ", ["", "su", "7"], true),
+    ("Jan  6 18:00:00 +1000 su: ", ["", "su", ""], true),
     ("Jan  6 13:45:00 +0545 sw1 su: ", ["sw1", "su", ""], true),
     ("Jan  6 12:00:00 +04 2027 sw1 su: ", ["sw1", "su", ""], true),
     ("Jan  6 13:45:00 +0545 2027 sw1 su: ", ["sw1", "su", ""], true),

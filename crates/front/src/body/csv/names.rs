@@ -29,12 +29,12 @@ fn pieces_from_the_end(line: &str, separator: u8) -> impl Iterator<Item = &str> 
     line.rsplit([char::from(separator), '\n']).skip_while(|piece| piece.trim().is_empty())
 }
 
-/// As `rx`, `#site`, `95th` and `5xx` do. `10ms` and `20%` are quantities.
-fn begins_as_a_word(text: &str) -> bool {
+/// As `rx`, `#site`, `95th` and `5xx` do. `10ms` and `20%` are quantities, and in a column of text `5xx` is a common value.
+fn begins_as_a_word(text: &str, column: Kind) -> bool {
     match text.trim_start_matches(|it: char| it.is_ascii_digit()) {
         rest if rest.len() < text.len() => {
             let ending = rest.split(|it: char| !it.is_alphabetic()).next().unwrap_or_default();
-            NO_UNITS.iter().any(|it| it.eq_ignore_ascii_case(ending))
+            column != Kind::Text && NO_UNITS.iter().any(|it| it.eq_ignore_ascii_case(ending))
         }
         _ => text.trim_start_matches(['#', '@', '_', '%']).starts_with(char::is_alphabetic),
     }
@@ -81,7 +81,7 @@ impl Names {
     /// Whether a line of the header's width has nothing but words.
     pub fn are_words_in(&self, fields: &[Field], kinds: &[Kind]) -> bool {
         let is_word = |(at, text): (usize, &str)| {
-            begins_as_a_word(text) && !(kinds[at] == Kind::Time && kinds[at].reads(text))
+            begins_as_a_word(text, kinds[at]) && !(kinds[at] == Kind::Time && kinds[at].reads(text))
                 || self.place_of(text).is_some()
         };
         filled(fields).all(is_word)
@@ -111,7 +111,7 @@ impl Names {
         let last = Vec::from_iter(pieces.zip((0..self.width).rev()));
         let is_word = |&(text, at): &(&str, usize)| {
             let is_joined = at == 0 && text.contains(char::is_alphabetic) && !Kind::Number.reads(text);
-            (is_joined || begins_as_a_word(text)) && !Kind::Time.reads(text)
+            (is_joined || begins_as_a_word(text, kinds[at])) && !Kind::Time.reads(text)
         };
         last.len() == self.width
             && last.iter().all(is_word)

@@ -3,17 +3,14 @@
 use crate::parse::netflow::fields::{Field, Fields};
 use crate::rate::Rate;
 
-/// One of these is in every record that gives a rate.
-const OF_A_RATE: [Field; 9] = [
+/// One of these is in every record that gives a rate of packets, unless that is a range of hashes.
+const OF_A_RATE: [Field; 6] = [
     Field::SamplingInterval,
     Field::SamplerRandomInterval,
     Field::SamplingPacketInterval,
     Field::SamplingTimeInterval,
     Field::SamplingSize,
     Field::SamplingProbability,
-    Field::SamplingFlowInterval,
-    Field::FlowSamplingTimeInterval,
-    Field::HashOutputRangeMax,
 ];
 const CERTAIN: u64 = 1 << 62;
 /// One packet in so many is no real rate, but a number with its bytes swapped.
@@ -48,7 +45,6 @@ pub fn in_flow(fields: &Fields) -> Option<Written> {
 
 /// `None` if the record has no field for a rate.
 pub fn read(fields: &Fields) -> Option<Written> {
-    fields.forward.iter().find(|(name, _)| OF_A_RATE.contains(name))?;
     let number = |name| fields.number::<u64>(&[name]);
     let positive = |name| number(name).filter(|&number| number > 0);
     let one_in = |name| positive(name).map(|of| (1, of));
@@ -68,6 +64,9 @@ pub fn read(fields: &Fields) -> Option<Written> {
         taken_and_skipped(Field::FlowSamplingTimeInterval, Field::FlowSamplingTimeSpacing),
         share_of_hashes(fields),
     ];
+    if forms.iter().all(Option::is_none) && !fields.forward.iter().any(|(name, _)| OF_A_RATE.contains(name)) {
+        return None;
+    }
     let samples = |&(taken, of): &(u64, u64)| taken != of;
     let named = fields
         .number(&[Field::SelectorAlgorithm])
@@ -94,11 +93,16 @@ pub fn read(fields: &Fields) -> Option<Written> {
 
 /// A selector keeps one or more ranges of all the values of its hash (RFC 5476, 6.5.2.6).
 fn share_of_hashes(fields: &Fields) -> Option<(u64, u64)> {
+    /// The algorithms that sample otherwise, or filter by a property.
+    const WITHOUT_A_HASH: std::ops::RangeInclusive<u16> = 1..=5;
+    if fields.number(&[Field::SelectorAlgorithm]).is_some_and(|it| WITHOUT_A_HASH.contains(&it)) {
+        return None;
+    }
     let size = |(least, most): (u64, u64)| Some(u128::from(most.checked_sub(least)?) + 1);
     let most = fields.number(&[Field::HashOutputRangeMax]).filter(|&most| most > 0)?;
     let all = size((fields.number(&[Field::HashOutputRangeMin]).unwrap_or(0), most))?;
     let ranges = fields.each(Field::HashSelectedRangeMin).zip(fields.each(Field::HashSelectedRangeMax));
-    let kept: u128 = ranges.map(size).sum::<Option<_>>()?;
+    let kept: u128 = ranges.filter(|&(_, most)| most > 0).map(size).sum::<Option<_>>()?;
     let [kept, all] = [kept, all].map(|count| u64::try_from(count >> u32::from(all > u64::MAX.into())).ok());
     kept.filter(|&kept| kept > 0).zip(all)
 }

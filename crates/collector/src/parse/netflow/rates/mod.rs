@@ -143,7 +143,8 @@ impl<'a> Rates<'a> {
         // A selector that only filters has no rate.
         let samples = |&&id: &&u64| self.candidates.iter().any(|it| it.sampler.scope.id == Some(id));
         let rates = selectors.iter().filter(samples).map(|&id| self.of_sampler(Some(id), flow, template));
-        rates.reduce(|first, second| first?.then(second?))?
+        let of_no_selector = || self.of_sampler(selectors.first().copied(), flow, template);
+        rates.reduce(|first, second| first?.then(second?)).unwrap_or_else(of_no_selector)
     }
 
     fn of_sampler(&self, named: Option<u64>, flow: &Fields, template: u16) -> Option<Rate> {
