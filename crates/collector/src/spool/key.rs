@@ -65,6 +65,10 @@ fn mask(key: Key, own: &Key, other: &Key, [recipient, ephemeral]: [&Key; 2]) -> 
 }
 
 impl Recipient {
+    fn file_once_replaced(&self) -> String {
+        format!("{FILE}-{:016x}", u64::from_le_bytes(*self.public.first_chunk().expect("it has 32 bytes")))
+    }
+
     fn is_of(&self, private: &Key) -> bool {
         public_of(private) == Some(self.public)
     }
@@ -80,9 +84,10 @@ impl Spool {
     /// The key of a run's files. `None` if no keeper answers.
     pub(super) async fn unlock(&self, Lock { recipient, ephemeral, masked }: &Lock) -> Option<Key> {
         // The keepers may have changed since the file was written.
-        let latest = self.saved().await.map(|it| it.recipient);
-        let latest = latest.filter(|it| it.public == recipient.public && it.escrow != recipient.escrow);
-        for Recipient { escrow, .. } in latest.iter().chain([recipient]) {
+        let saved = [self.saved(FILE.into()).await, self.saved(recipient.file_once_replaced()).await];
+        let saved = saved.map(|it| it.map(|it| it.recipient));
+        let latest = saved.iter().flatten().filter(|it| it.public == recipient.public && *it != recipient);
+        for Recipient { escrow, .. } in Vec::from_iter(latest.chain([recipient])) {
             if let Some(private) = self.peer.key_from(escrow, |private| recipient.is_of(private)).await {
                 return mask(*masked, &private, ephemeral, [&recipient.public, ephemeral]);
             }
@@ -90,14 +95,14 @@ impl Spool {
         None
     }
 
-    async fn saved(&self) -> Option<Saved> {
-        let read = self.read_file(FILE.into()).await.ok()?;
+    async fn saved(&self, file: String) -> Option<Saved> {
+        let read = self.read_file(file).await.ok()?;
         saved::parse(KIND, &read).ok().flatten().map(|(saved, _)| saved)
     }
 
     /// Gives the spool its lock, from the disk at once if that has a public key, and keeps the private half within reach.
     pub(super) async fn keep_a_lock(&self) {
-        let saved = self.saved().await;
+        let saved = self.saved(FILE.into()).await;
         let (mut seen, mut current) = (saved.as_ref().and_then(|it| it.seen), saved.map(|it| it.recipient));
         *self.started_after.lock() = seen;
         current.iter().for_each(|recipient| self.lock_for(recipient));
@@ -110,7 +115,7 @@ impl Spool {
             is_saved &= current == reviewed;
             match &current {
                 Some(recipient) if !is_saved => {
-                    let saved = self.save(recipient, seen).await;
+                    let saved = self.save(FILE.into(), recipient, seen).await;
                     self.lock_for(recipient);
                     is_saved = saved.is_ok();
                     if let Some(error) = saved.err().filter(|_| warnings.is_due()) {
@@ -127,7 +132,7 @@ impl Spool {
             {
                 seen = Some(time_of(now));
                 // An older time is as true.
-                _ = self.save(recipient, seen).await;
+                _ = self.save(FILE.into(), recipient, seen).await;
             }
             let pause = match is_saved {
                 true if is_safe => CHECK_EVERY,
@@ -159,10 +164,23 @@ impl Spool {
         if let Some((key, escrow)) = self.peer.key_in_escrow().await
             && let Some(public) = public_of(&key)
             && (escrow.has_all_keepers() || escrow.keepers() > may_answer)
+            && self.set_aside(current.as_ref()).await.is_ok()
         {
             (*current, *private) = (Some(Recipient { public, escrow }), Some(key));
         }
         false
+    }
+
+    /// Files may name only keepers that have left since, so a key that is replaced leaves a note of its latest ones.
+    async fn set_aside(&self, replaced: Option<&Recipient>) -> io::Result<()> {
+        let may_have_files = {
+            let ledger = self.ledger.lock();
+            !ledger.is_listed || !ledger.files.is_empty()
+        };
+        match replaced.filter(|_| may_have_files) {
+            Some(recipient) => self.save(recipient.file_once_replaced(), recipient, None).await,
+            None => Ok(()),
+        }
     }
 
     fn lock_for(&self, recipient: &Recipient) {
@@ -171,9 +189,9 @@ impl Spool {
         }
     }
 
-    async fn save(&self, recipient: &Recipient, seen: Option<Time>) -> io::Result<()> {
+    async fn save(&self, file: String, recipient: &Recipient, seen: Option<Time>) -> io::Result<()> {
         let bytes = saved::first_record(KIND, &Saved { recipient: recipient.clone(), seen });
-        self.on_disk(move |disk| saved::replace(disk, FILE, &bytes).map(drop)).await
+        self.on_disk(move |disk| saved::replace(disk, &file, &bytes).map(drop)).await
     }
 }
 
