@@ -8,6 +8,6 @@
 
 **Cost.** A table whose only retention came undated from psql, curl or a driver frees no room. Status lists it with `awaits_purge`, and an alert fires once such rows add up. Retentions that were set before the upgrade stay as they are.
 
-The tests' client and the simulation now date every retention, as the shell does. Otherwise their checks that rows are spared would pass for no reason.
+The tests' client, `simulate --alter` and `--days` now date every retention, as the shell does. Otherwise their checks that rows are spared would pass for no reason. So `--alter` no longer sends an undated retention, nor meets its refusal. `--trash` still sends one, but only under a name that had a table.
 
 **Test.** `test_an_undated_retention_hides_rows_and_deletes_none`, in `late/test_what_waits_for_a_purge.py`.

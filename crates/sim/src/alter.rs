@@ -23,7 +23,9 @@ impl World {
         };
         let change =
             minutes.map_or("RESET (retention)".into(), |it| format!("SET (retention = '{it} minutes')"));
-        let alter = |peer| run_dated(peer, format!("ALTER TABLE {NAME} {change}"), self.dice.word());
+        // A draw for the ticket would change the faults of every seed.
+        let ticket = self.history.borrow().retentions.len() as u64;
+        let alter = |peer| run_dated(peer, format!("ALTER TABLE {NAME} {change}"), ticket);
         let Some(Ok(answer)) = self.request(self.any_peer(), PATIENCE, alter).await else { return false };
         if let Some(place) = restoration {
             self.history.borrow_mut().restorations[place] = answer.snapshot..=answer.snapshot;
