@@ -8,6 +8,6 @@
 The first fix described such arguments as `timestamptz`, as PostgreSQL does. A second tester showed that asyncpg then shifts naive times by its machine's zone, so it was undone.
 [3020](3020-instant-beside-date-bin.md) showed what that left, and brought the first fix back.
 
-**Cost.** None.
+**Cost.** That of bug 3020: asyncpg outside UTC must cast a naive time there to `TIMESTAMP`.
 
 **Tests.** `tests/clients/test_parameters_without_a_type.py` and `tests/clients/test_inserts_and_parameters.py`.

@@ -1,0 +1,12 @@
+# 3200. Near a full disk, hedges can get a query `too_large`
+
+**Open.** A run of the tests on crowded cores found it. Each peer had 7 MiB free, of which a query's groups may take half, and one lead's groups took nearly 3.
+The query got `too_large` in 2 of 15 runs without mirrors, and in 0 of 36 with `"hedges": false`.
+
+**Cause,** read. A peer that is given a second task, by a hedge, has no room for both. Its `NoDisk` counts towards the five that end a query (`query::failover::Shortages`), though the first lead would have finished.
+
+**Left to try.** No fix has been tried. Count no shortage of a rival while the batch that it hedges is still under way.
+
+**Meanwhile.** Send the query again, or with `"hedges": false`.
+
+**Test.** `ranges/test_ranges_beside_mirrors.py` shows it now and then. Its test of bug 2120 now forbids hedges, with the same disk and rows.
