@@ -82,6 +82,9 @@ The testers, checkers and second readers of these pages were language models tha
 - [Taking the arbiters off the leader](shares.md)
 - [Elections among slow voters](elections.md)
 - [More proposals than the log can carry](catalog-overload.md)
+- [Telling the present history from the one that a restore abandoned](present-history.md)
+- [Purging beside a search](purging-beside-a-search.md)
+- [Making version 5 of a draft of version 4](version-5.md)
 
 ## Placement and repair
 
@@ -118,6 +121,7 @@ The testers, checkers and second readers of these pages were language models tha
 - [Making analysts' tools work unchanged](analysts-tools.md)
 - [The same job through each interface](interfaces.md)
 - [The console](console.md)
+- [The types of parameters](types-of-parameters.md)
 
 ## Answering a query
 

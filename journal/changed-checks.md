@@ -52,3 +52,33 @@ Before that bug's fix it lost 799 records in its first round. After it, 39 copie
 The second script was wrong at first: it threw away a disk that was killed early, with the only copy of some counts. It now runs those too. The model's steps and planted bugs for gaps only add to it.
 
 No run had a `recover`, a loss of power, or two copies running at once.
+
+## The changes for version 5
+
+Someone who wrote none of them read the changes to existing tests from 081e77d6 to 197a1a96. Nothing was run.
+
+| change | verdict |
+| --- | --- |
+| `test_lost_log.py`, the spare peer | Stricter. It checks every stripe, and the spare must learn of its slots from its disk. The longer grace removes no fault: the test moves fragments by drains |
+| `test_hops_in_a_row.py`, one cell | As strict |
+| The same, two cells | The same limits in hops, and the median is still taken under load. A little weaker: the fewest hops are counted after one commit with no writers running, and nothing checks that the views lag then. Longer hops allow more milliseconds, which are not its subject. Accepted |
+| `test_ends_and_searches.py` | The same bound and answers. The bytes are now counted without hedges and over slow links, so work for late members is left out. That work is intended. The part with frozen peers is unchanged. Accepted |
+| `NO_DETOURS` | As strict. In the set-ups read, the faults are kills, failed disks, blocked seals and lost logs, not slow members, and no assertion changed. Given-up rows that took a detour are no longer met by chance |
+| `test_salvage_after_the_alarm.py` | As strict. The longer grace keeps the voters that must forget, so the fault happens every time |
+| `test_slow_machines.py` on its own cores | As strict. Its limit and slow disks are unchanged |
+| Files in memory | Power cuts, rot, and failed or full disks keep file systems of their own, and `bench --cold` stays on disk. Weaker in two ways: a kill seldom falls within a sync, and reads take a branch that only a file system in memory has. `test_passing_read_errors.py` assumes the other branch, and should stay on disk |
+| The harness dates retentions | Follows the manual. The tests of undated and late retentions send theirs past the harness, so they are as strict |
+| `test_what_waits_for_a_purge.py` | Stricter: a new name and `CREATE TABLE ... WITH` must keep their rows too |
+| The simulation and the promise check date retentions | Follows the manual. The simulation no longer sends an undated one. It also draws one more number for each, so the seeds that once failed may play other faults |
+| Golden clusters | Stricter: one more release, the gate after a restore, and logs compared with their parts. Counts of expired rows are no longer compared with the old release's, which were wrong (bug 3008), but with the true number. The way back leaves them out |
+| Upgrades from each old binary | Stricter, but they run only where those binaries are given |
+| The promise check's upgrade | As strict. It now waits for a file of the new format, since mirrors are written later |
+| `test_lost_cell.py` | Stricter: the writer's own disk is the emptied one |
+| `test_starved_peers.py`, the member that reaches only the relay, `test_host.py`, the scheduler's tests | Stricter: more cases or assertions |
+| The console | Stricter: only added cases |
+| asyncpg's month and day | Weaker. It now casts its parameters, because without the cast asyncpg outside UTC gets another month or day. That is documented, and is the cost of the fix of bug 3020. But the same result once had the first fix of bug 1039 undone, and no test shows it now |
+| Listeners | Stricter. An unknown reason for a flow's end is now counted as a loss, as documented |
+| Rust tests of restores, following and the gate | As strict or stricter. The old cases remain, and a blank peer must refuse one more caller |
+| `test_known_issues.py` | It reads the README now. Five more bugs need no test, and bug 2600 is still excused though it has one |
+
+Since that reading, `test_passing_read_errors.py` stays on the disk and bug 2600 is no longer excused.

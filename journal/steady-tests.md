@@ -122,7 +122,8 @@ The nearest of the others, in one run each on two to four cores:
 ## Set-ups that a detour spoils
 
 Three runs of CI in a row each failed one or two other tests. The last, in `test_lost_log.py`, assumed that none of its appends would go round a stalled member. Repeating had not found it: it failed 0 of 134 times on crowded cores.
-So we force the trigger. `tests/triggers.py` freezes one member for 1.5 s at each cluster's second append. SWEEP
+So we force the trigger. `tests/triggers.py` freezes one member for 1.5 s at each cluster's second append. We ran 1,362 of the jobs that take under 30 s of CPU in that way, in memory and on crowded cores, and 27 failed.
+24 had met a detour. Two depended on the machine's speed, and one showed [bug 3200](bugs/3200-hedges-fill-a-nearly-full-disk.md). The larger jobs, those with cores of their own, and stalls at other moments were not tried.
 
 | option | why not, or why |
 | --- | --- |
