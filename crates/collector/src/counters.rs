@@ -102,7 +102,7 @@ impl Loss {
                  what is new; have the exporter send deltas, or declare its `counts`"
             }
             Self::BeforeUpgrade => {
-                "flows that may have begun before version 4 was activated are stored without their final totals, since \
+                "flows that may have begun before the upgrade was activated are stored without their final totals, since \
                  an older listener may have counted those in part"
             }
             Self::Wrapped => {

@@ -198,7 +198,9 @@ impl Planner {
         let binder = self.binder(session, tables, now, &binding, None);
         let statement = match parse(text, tables, session)?.0 {
             Parsed::Ddl(statement) => statement,
-            Parsed::Rollup { name, if_not_exists, query } => {
+            Parsed::Rollup { name, if_not_exists, zone, query } => {
+                let zone = zone.map(|zone| StatementZone::new(zone.shown()));
+                let binder = Binder { zone: zone.as_ref().unwrap_or(&binding.zone), ..binder };
                 let job = Self::query(binder, query, &[], floor)?.sole_job()?;
                 Statement::CreateRollup { name, job, if_not_exists }
             }
@@ -247,6 +249,16 @@ impl Planner {
         }
     }
 
+    /// Whether a query means one thing in UTC and another elsewhere.
+    pub(crate) fn reads_zone(&self, text: &str, tables: &dyn Tables) -> bool {
+        let (session, elsewhere) = (Session::default(), Binding::new("Asia/Kathmandu"));
+        if let Ok((Parsed::Query(query), _)) = parse(text, tables, &session) {
+            // What was read before an error counts too.
+            _ = self.binder(&session, tables, None, &elsewhere, None).statement(*query, &[]);
+        }
+        elsewhere.zone.if_read().is_some()
+    }
+
     /// The table and the producer of an `INSERT`, even if its query can no longer be planned. They tell a retry.
     pub fn target_of_insert(
         &self,
@@ -291,18 +303,26 @@ impl Planner {
             self.binder(session, tables, now, &binding, Some(unbound)).statement(query, &filling)
         };
         let mut unbound = Unbound::default();
-        let mut plan = match bind(*query, &unbound) {
+        // Parsing it again is rare, where a copy would always take as much memory again.
+        let bind_again = |unbound: &Unbound| match parse(text, tables, session)?.0 {
+            Parsed::Query(query) | Parsed::Explain { query, .. } | Parsed::Store { query, .. } => {
+                bind(*query, unbound).map_err(SqlError::from)
+            }
+            _ => unreachable!("it is the same text"),
+        };
+        let mut plan = bind(*query, &unbound).map_err(SqlError::from);
+        if let (Err(_), Some(deferring)) = (&plan, unbound.deferring_shifts()) {
+            unbound = deferring;
+            plan = bind_again(&unbound);
+        }
+        let mut plan = match plan {
             // Only its run tells whether it gets this error or its first reply.
             Err(_) if may_be_a_retry => return Ok(Description::default()),
             plan => plan?,
         };
-        // Parsing it again is rare, where a copy would always take as much memory again.
-        if let Some(corrected) = unbound.corrected()
-            && let Parsed::Query(query) | Parsed::Explain { query, .. } | Parsed::Store { query, .. } =
-                parse(text, tables, session)?.0
-        {
+        if let Some(corrected) = unbound.corrected() {
             unbound = corrected;
-            plan = bind(*query, &unbound)?;
+            plan = bind_again(&unbound)?;
         }
         let columns = match is_explained {
             true => Output::text("plan", "").columns,

@@ -1,7 +1,7 @@
 //! The extended query protocol: prepared statements, and portals, which are statements with their parameters.
 //!
 //! A prepared statement is only its text. It is planned each time that it runs, with its parameters as constants, so no
-//! plan can outlive a table. A portal runs when it is first described or executed, and then holds its rows.
+//! plan can outlive a table. A query's portal runs when it is first described or executed, and then holds its rows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
@@ -35,8 +35,6 @@ const OVERHEAD_BYTES: usize = 64;
 struct Prepared {
     text: Arc<str>,
     parameter_types: Vec<u32>,
-    /// The places of the parameters that are written once, and have a type only because the statement was described.
-    guessed: BTreeSet<usize>,
     /// See [`Description::left_to_columns`].
     left_to_columns: BTreeSet<usize>,
     /// A digest of its columns, if the client was told them. It will read its rows by those.
@@ -86,12 +84,19 @@ impl Prepared {
         self.parameter_types.iter().map(|&oid| values::unbound(oid)).collect()
     }
 
-    /// The places of the parameters that have no type, and are written more than once.
+    /// The places of the parameters that have no type, and are used more than once. `BETWEEN` uses what is before it twice.
     fn repeated_without_type(&self) -> BTreeSet<usize> {
         let mut seen = BTreeSet::new();
         let lacks_type =
             |place: &usize| self.parameter_types.get(*place).is_some_and(|&oid| values::is_unspecified(oid));
-        script::parameters(&self.text).filter(lacks_type).filter(|&place| !seen.insert(place)).collect()
+        let words = || {
+            script::Tokens { rest: &self.text }
+                .filter(|word| *word != ")" && !word.eq_ignore_ascii_case("not"))
+        };
+        let tested = words().zip(words().skip(1)).filter(|(_, next)| next.eq_ignore_ascii_case("between"));
+        let uses =
+            script::parameters(&self.text).chain(tested.flat_map(|(word, _)| script::parameters(word)));
+        uses.filter(lacks_type).filter(|&place| !seen.insert(place)).collect()
     }
 
     /// Whether the client will read a portal's rows by their true names and types.
@@ -220,8 +225,13 @@ fn fill_in_types(types: &mut [u32], description: &Description, is_chosen: impl F
     for (place, oid) in types.iter_mut().enumerate() {
         if values::is_unspecified(*oid) && is_chosen(place) {
             let found = description.parameters.get(&place).map_or(&Type::TEXT, |ty| postgres_type(ty));
-            // Clients know arrays of TEXT without asking about them.
-            *oid = if *found == Type::VARCHAR_ARRAY { Type::TEXT_ARRAY.oid() } else { found.oid() };
+            *oid = match *found {
+                // Clients know arrays of TEXT without asking about them.
+                Type::VARCHAR_ARRAY => Type::TEXT_ARRAY.oid(),
+                // PostgreSQL's functions and operators take TEXT.
+                Type::VARCHAR if !description.left_to_columns.contains(&place) => Type::TEXT.oid(),
+                _ => found.oid(),
+            };
         }
     }
 }
@@ -258,7 +268,6 @@ impl Session<'_> {
         let statement = Prepared {
             text: text.into(),
             parameter_types,
-            guessed: BTreeSet::new(),
             left_to_columns: BTreeSet::new(),
             promised: None,
             announced: Arc::default(),
@@ -287,7 +296,6 @@ impl Session<'_> {
         let mut decoder = values::Decoder::default();
         let parameter = |(place, bytes)| decoder.parameter(types[place], sent_as.is_binary(place), bytes);
         let mut parameters = sent.into_iter().enumerate().map(parameter).collect::<Result<Vec<_>>>()?;
-        statement.guessed.iter().for_each(|&place| parameters[place].leave_offset_open());
         for (place, parameter) in parameters.iter_mut().enumerate() {
             parameter.ty.take_if(|_| statement.left_to_columns.contains(&place) && !sent_as.is_binary(place));
         }
@@ -312,10 +320,6 @@ impl Session<'_> {
     async fn describe_statement(&mut self, name: &str) -> Result<Option<Backend>> {
         let mut statement = self.kept.statement(name)?;
         let description = self.foresee(&statement.text, statement.unbound()?).await?;
-        let (types, repeated) =
-            (statement.parameter_types.iter().enumerate(), statement.repeated_without_type());
-        let open = types.filter(|&(place, &oid)| values::is_unspecified(oid) && !repeated.contains(&place));
-        statement.guessed.extend(open.map(|(place, _)| place));
         statement.left_to_columns.extend(&description.left_to_columns);
         fill_in_types(&mut statement.parameter_types, &description, |_| true);
         statement.promised = description.columns.as_deref().map(digest_of);
@@ -329,9 +333,17 @@ impl Session<'_> {
         let portal = self.kept.portals.get(name).ok_or_else(|| no_portal(name))?;
         if let Progress::Bound(statement, _) = &portal.progress {
             // Whatever changes something waits until it is executed.
-            let command = self.command(&statement.text)?;
-            if !matches!(command, Command::Query | Command::Show(_) | Command::Fetch { .. }) {
-                return Ok(None);
+            match self.command(&statement.text)? {
+                Command::Query | Command::Show(_) => {}
+                Command::Fetch { cursor, .. } => {
+                    let (statement, formats) = (statement.clone(), portal.formats.clone());
+                    let columns = &self.kept.cursor(&cursor)?.columns;
+                    return match statement.may_send(columns, true) {
+                        true => Ok(Some(rows::describe(columns, &formats))),
+                        false => Err(stale_statement()),
+                    };
+                }
+                _ => return Ok(None),
             }
         }
         let (outcome, portal) = self.take_outcome(name, true).await?;

@@ -43,9 +43,11 @@ impl Times {
             booted_ms.map(|booted| (u64::from(message.seconds) * 1000).wrapping_sub(booted) as u32);
         let from_uptime = |then| Some(exported - between(then, message.uptime_ms.or(since_boot))?);
         let before_export = |name| Some(exported - fields.number::<i128>(&[name])?);
-        let [first, last] = match [Field::FlowStartSysUpTime, Field::FlowEndSysUpTime].map(|it| fields.number(&[it])) {
-            // No flow has ended by the time of the boot.
-            [first, Some(0)] => [first.filter(|&first| first != 0), None],
+        let [first, last] = match [Field::FlowStartSysUpTime, Field::FlowEndSysUpTime]
+            .map(|it| fields.number(&[it]))
+        {
+            // A probe may count from its first packet, so only the time of an event shows that these are unknown.
+            [first, Some(0)] if date(fields, OBSERVED).is_some() => [first.filter(|&first| first != 0), None],
             known => known,
         };
 
