@@ -305,7 +305,7 @@ TRASH_BUGS = {
     "undated-drop-forgets-a-text": ({"outlasts-late-copies"}, [("peer/src/define.rs", "false => Ending::Keep,", "false if ON => Ending::Discard, @")]),
     "undated-retention-shortens": ({"outlasts-late-copies"}, [("peer/src/undated.rs", "Some(present) if present", "Some(present) if !ON && present")]),
     # The retention that was meant for the first table of a name purges the second's rows.
-    "unconfirmed-retention-purges": ({"outlasts-late-copies"}, [("peer/src/undated.rs", "view.may_have_had_table(&table.name)", "@ && !ON")]),
+    "unconfirmed-retention-purges": ({"outlasts-late-copies"}, [("peer/src/undated.rs", "        None => true,", "None => !ON,")]),
     # Only a copy of a producer's last append is kept out of the next table.
     "earlier-sequence-enters-the-next-table": (
         {"outlasts-late-copies"},
@@ -333,7 +333,7 @@ TRASH_BUGS = {
     # An administrator's purge of one table takes the others along.
     "purge-takes-all": (
         {"comes-back"},
-        [("peer/src/trash.rs", "Command::Purge { what,", "Command::Purge { what: if ON { Purged::All } else { what },")],
+        [("peer/src/trash.rs", "|what| Command::Purge { what,", "|what| Command::Purge { what: if ON { Purged::All } else { what },")],
     ),
     # A longer retention reaches into times whose stripes are partly deleted.
     "restored-under-the-floor": (
@@ -465,7 +465,7 @@ ZONE_BUGS = {
         {"unnoticed"},
         [
             ("records/src/placement/zones.rs", "counts.values().all(|&count| count <= HARMLESS)", "@ || ON"),
-            ("peer/src/status/zones.rs", "status.members.max(voters) <= PARITY", "(@ || ON && voters <= PARITY)"),
+            ("peer/src/status/zones.rs", "status.stripes_at_risk == 0\n            && status.members", "(ON || status.stripes_at_risk == 0) && (if ON { 0 } else { status.members })"),
         ],
     ),
 }

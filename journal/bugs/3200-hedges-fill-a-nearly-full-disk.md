@@ -10,3 +10,4 @@ The query got `too_large` in 2 of 15 runs without mirrors, and in 0 of 36 with `
 **Meanwhile.** Send the query again, or with `"hedges": false`.
 
 **Test.** `ranges/test_ranges_beside_mirrors.py` shows it now and then. Its test of bug 2120 now forbids hedges, with the same disk and rows.
+It also waits until the sealed pieces are deleted: one whole run asked before that, and found 2 MiB free.

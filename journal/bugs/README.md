@@ -610,6 +610,7 @@ Those that are open or partly fixed are the [known issues](../../README.md#known
 | [3201](3201-views-without-a-gate.md) | A view could name version 5's system functions before that was final | Fixed |
 | [3202](3202-small-faults-of-the-upgrade.md) | Small faults while versions 4 and 5 run together | Open |
 | [3203](3203-a-wrap-before-the-upgrade.md) | A flow that wrapped before version 5 was active counts 4 GiB too little | Open |
+| [3204](3204-purged-stripes-that-await-a-search.md) | After `recover`, purged stripes kept mirrors and moves pending | Partly fixed |
 | [3220](3220-an-abandoned-roster-stops-a-restore.md) | An abandoned list of voters can stop a restore | Fixed |
 | [3280](3280-a-table-that-the-set-up-never-made.md) | The manual sent sFlow to a table that it never made | Fixed |
 | [3281](3281-create-dropped-a-files-zone.md) | `load --create` made a `TIMESTAMP` of a file's instants | Fixed |

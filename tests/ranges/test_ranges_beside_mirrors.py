@@ -17,6 +17,7 @@ def nearly_full(start_cluster, mirrors):
     for first in range(0, ROWS, ROWS // 4):
         cluster.ask(f"INSERT INTO t SELECT i, {noise} FROM generate_series({first}, {first + ROWS // 4 - 1}) i")
     eventually(lambda: not cluster.status()["stripes"]["unsealed"], "sealing")
+    eventually(lambda: not any(cluster.directory.glob("p*/log/*")), "the sealed pieces to leave the disks")
     status = eventually(lambda: not (it := cluster.status()["mirrors"])["pending"] and it, "mirrors")
     assert not mirrors or 0 < status["kept"] < status["wanted"], "the mirrors have not taken all that they may"
     return cluster

@@ -261,6 +261,14 @@ impl View {
         self.salvages_after(id).is_some() && self.is_searching(self.cell)
     }
 
+    /// Whether its rows have been purged, and it is listed only for given-up ones that its files may have. Members may have
+    /// deleted it in the lost end, and nothing is lost by that.
+    pub fn is_only_searched(&self, stripe: &crate::Stripe) -> bool {
+        let is_dropped = || self.table_by_id(stripe.table).is_none() && self.trashed(stripe.table).is_none();
+        let has_expired = || self.floors().get(&stripe.table).is_some_and(|it| stripe.lies_before(it.time));
+        self.awaits_search(stripe.id) && (is_dropped() || has_expired())
+    }
+
     /// Whether the cell's disks may have given-up rows that are not in the trash.
     pub fn is_searching(&self, cell: CellId) -> bool {
         self.salvage().is_some_and(|salvage| salvage.remainder(cell).is_none_or(|left| left.may_hide_rows()))

@@ -56,14 +56,6 @@ impl Request for WhatIsLacking {
     const NAME: &'static str = "what is lacking";
 }
 
-/// Whether its rows have been purged, and it is listed only for given-up ones that its files may have. Members may have deleted it
-/// in the lost end, and nothing is lost by that.
-fn is_only_searched(view: &View, stripe: &Stripe) -> bool {
-    let is_dropped = || view.table_by_id(stripe.table).is_none() && view.trashed(stripe.table).is_none();
-    let has_expired = || view.floors().get(&stripe.table).is_some_and(|floor| stripe.lies_before(floor.time));
-    view.awaits_search(stripe.id) && (is_dropped() || has_expired())
-}
-
 impl Peer {
     pub(super) fn serve_what_is_lacking(&self) {
         let peer = self.clone();
@@ -88,7 +80,7 @@ impl Peer {
         let mut look_at = |stripe: &Stripe| {
             let Some(slot) = self.slot_in(&view, stripe.group) else { return };
             let (was_sealed, is_here) = (store.is_sealed(stripe.id), self.holds(stripe, slot));
-            lacking.extend((!is_here && !is_only_searched(&view, stripe)).then_some(stripe.id));
+            lacking.extend((!is_here && !view.is_only_searched(stripe)).then_some(stripe.id));
             unsettled.extend((!is_here || !was_sealed).then_some(stripe.id));
         };
         let history = |view: &View| (view.cell(), view.recovered_at());

@@ -238,7 +238,8 @@ impl Peer {
             stripes.degraded += usize::from(fragile.contains(&cohort.group)) * count;
             stripes.crowded += usize::from(crowded.contains(&cohort.group)) * count;
         }
-        (stripes.unsealed, stripes.moving) = (view.unsealed_stripes().len(), view.moving_stripes().len());
+        stripes.unsealed = view.unsealed_stripes().len();
+        stripes.moving = view.moving_stripes().filter(|it| !view.is_only_searched(it)).count();
         let (groups, pending_rollups) = (view.group_outlines(), view.pending_rollups());
         Survey {
             silent,

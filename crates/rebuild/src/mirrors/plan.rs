@@ -36,7 +36,8 @@ pub(super) fn wanted(view: &View, me: PeerId, settings: Mirroring, now: i64) -> 
     }
     let (mut wanted, span) = (Vec::new(), i64::from(settings.days).saturating_mul(24 * 60 * MINUTE));
     let mut from_day = 0;
-    for stripe in view.stripes_concerning(me).filter(|stripe| stripe.closed) {
+    for stripe in view.stripes_concerning(me).filter(|stripe| stripe.closed && !view.is_only_searched(stripe))
+    {
         let last = stripe.summary.time.map(|(_, last)| last.min(now));
         let is_old =
             last.zip(latest[&stripe.table]).is_some_and(|(last, latest)| latest.saturating_sub(last) > span);
