@@ -5,4 +5,21 @@
 `recovery/test_lost_cell.py` and `recovery/test_search_waits_for_unlisted_peers.py` were changed to spare the writer (bug 3012). The promise check's `late-orders` lost its revocation and its drain, and `late-changes` lets a paused peer obey (bug 3028).
 The planted bugs `receipts-never-synced` and `abandoned-history-kept` were removed since nothing caught them.
 
+An independent tester of the operator's tools then compared b1d9199f with 081e77d6, which brought mirrors and the spool. These became weaker:
+
+| promise | what changed |
+| --- | --- |
+| 20 | `network_bytes` may also be too low when peers are late |
+| 28 | A zone is repaired only after 4 hours |
+| 29 | A restart "copies nothing" became "copies no fragment" |
+| 58 | A peer may pass its memory while it repairs a large stripe |
+| 80, 213 | A spool has whole records on one disk, encrypted |
+| 81 | Members that merge replies also see aggregates |
+| 99, 223 | Any peer may make a companion table and add the columns of wraps, and counts may go to that table |
+| 180 | A stop may exit with 1 |
+| 208 | 26 million stripes became 4.9 million |
+| 214 | `stash_mib` has no effect, except for 0 |
+
+Rows 155, 226 and 230 of the list are stale.
+
 **Left to do.** Restore each as its bug is fixed.
