@@ -33,3 +33,8 @@ for each append that no batch shares, and gives appends a new way to fail during
 
 - A piece that was committed at a floor of 4, and is searched for at a floor of 5, does not wait for its writer. If no member noted its commit and the writer is down, it is kept apart as uncertain.
 - A table that is dropped below a floor of 5 keeps no listener's note. A spool's file that was stored in it, and is still on some disk, goes into the next table of that name.
+
+## What was checked
+
+Ten parts of the promise check passed on seed 382132, with 13,635 answers judged: `one-by-one` from b1d9199f, `recover`, `writes-across-recover`, `given-up-rows`, `forgotten-commits`, `backup`, `backup-over-later-files`, `stolen-peer`, `spools` and `copies-in`.
+The other parts and the planted bugs have not been run on version 5, and its fixes have not been timed.
