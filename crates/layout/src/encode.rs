@@ -56,10 +56,12 @@ pub fn encode(table: &Table, batch: RecordBatch) -> Result<Encoded, Error> {
                 high_bits |= high_limb(word);
                 low_limb(word)
             };
-            coder.add(low, column.family, zoning.deal(limb));
-            if high_bits != 0 {
-                coder.add(high, column.family, zoning.deal(|zone, _, row| high_limb(word(zone, row))));
-            }
+            let lows = Dealt::of(zoning.deal(limb));
+            let highs =
+                (high_bits != 0).then(|| Dealt::of(zoning.deal(|zone, _, row| high_limb(word(zone, row)))));
+            drop(array);
+            coder.add(low, column.family, lows.hands());
+            highs.into_iter().for_each(|highs| coder.add(high, column.family, highs.hands()));
         } else {
             let (strings, labels, mut heap) =
                 (array.as_string::<i32>(), table.labels.of(id), Heap::default());
@@ -113,7 +115,23 @@ fn zoning_of(schema: &Schema, batch: &RecordBatch) -> Result<Zoning, Error> {
         let zones: Vec<_> = zoning.zones().map(of_zone).collect();
         zoning.directory.add_index(column, &zones);
     }
+    zoning.forget_a_plain_order();
     Ok(zoning)
+}
+
+/// A lane's hands, so that its column can be freed before it has parity too. All but the last wait packed.
+struct Dealt(Vec<Packed>, Vec<i64>);
+
+impl Dealt {
+    fn of(mut hands: impl Iterator<Item = Vec<i64>>) -> Dealt {
+        let mut last = hands.next().unwrap_or_default();
+        let earlier = hands.map(|hand| Packed::encode(&std::mem::replace(&mut last, hand))).collect();
+        Dealt(earlier, last)
+    }
+
+    fn hands(self) -> impl Iterator<Item = Vec<i64>> {
+        self.0.into_iter().map(|hand| joined(vec![hand], &[]).into_owned()).chain([self.1])
+    }
 }
 
 /// Gathers each slot's lanes.

@@ -42,7 +42,7 @@ impl Row {
 }
 
 pub(crate) struct Zoning {
-    /// The rows in sorted order, line by line.
+    /// The rows in sorted order, line by line. It is empty if they came in that order.
     order: Vec<Row>,
     /// Each zone's part of `order`.
     zones: Vec<Range<usize>>,
@@ -90,6 +90,13 @@ impl Zoning {
         Ok(Zoning { order, zones, directory })
     }
 
+    /// Frees the order if it says nothing. [`Self::zones`] needs it.
+    pub fn forget_a_plain_order(&mut self) {
+        if self.order.iter().enumerate().all(|(place, row)| row.get() == place) {
+            self.order = Vec::new();
+        }
+    }
+
     /// The rows of each zone.
     pub fn zones(&self) -> impl Iterator<Item = &[Row]> {
         self.zones.iter().map(|zone| &self.order[zone.clone()])
@@ -105,9 +112,11 @@ impl Zoning {
             let lines = directory.lines_before(end) - start;
             let (mut hand, mut line) = (vec![0; DATA * lines], 0);
             for zone in std::mem::replace(&mut first, end)..end {
-                for rows in self.order[self.zones[zone].clone()].chunks(DATA) {
-                    for (slice, &row) in rows.iter().enumerate() {
-                        hand[slice * lines + line] = symbol(zone, slice, row.get());
+                let end = self.zones[zone].end;
+                for first in self.zones[zone].clone().step_by(DATA) {
+                    for (slice, place) in (first..end.min(first + DATA)).enumerate() {
+                        let row = self.order.get(place).map_or(place, |row| row.get());
+                        hand[slice * lines + line] = symbol(zone, slice, row);
                     }
                     line += 1;
                 }

@@ -24,6 +24,7 @@ use bytes::Bytes;
 use flatbuffers::VerifierOptions;
 
 use super::column::Value;
+use super::inflating::Inflating;
 use super::rows::{IGNORED, Rows};
 use super::text::{MICROS_A_DAY, Number};
 use super::{BodyError, Flaw, FrameIndex, MAX_DECODED_BYTES, Place, Reading};
@@ -34,29 +35,41 @@ const MAX_DELTA_BYTES: usize = 16 * MAX_DECODED_BYTES;
 const MAX_TEXT_BYTES: usize = 4 * MAX_DECODED_BYTES;
 /// A message's parts can share their bytes too. This is for one message, with each part counted as often as it is used.
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
-/// A batch that grows by more is decompressed one column at a time.
+/// A batch that grows by more is decompressed a part of a column at a time.
 const INFLATED_AT_ONCE: usize = 8 << 20;
 /// So many values are converted at a time, since a conversion may widen each to 32 bytes or more.
-const PART_ROWS: usize = 1 << 16;
+pub(super) const PART_ROWS: usize = 1 << 16;
 
 pub fn unreadable(reason: impl Display) -> BodyError {
     BodyError::Unreadable { format: "an Arrow stream", reason: reason.to_string() }
 }
 
-pub fn decode(body: &Bytes, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
-    let Survey { given, mut indexes, rows, held_bytes } = survey(body)?;
+pub fn decode(parts: Vec<Bytes>, reading: &Reading, room: usize) -> Result<RecordBatch, BodyError> {
+    let Survey { given, mut indexes, rows, held_bytes } = survey(&parts)?;
     indexes.retain(|index| !reading.ignored.passes_over(&index.name, &reading.schema));
     indexes.iter().try_for_each(|index| index.check(rows))?;
     let names = || given.fields().iter().map(|it| it.name()).chain(indexes.iter().map(|it| &it.name));
-    let mut rows = Rows::new(reading, rows, room.checked_sub(held_bytes).ok_or(BodyError::NeedsRoom)?);
+    let mut rows = Rows::of_exactly(reading, rows, room.checked_sub(held_bytes).ok_or(BodyError::NeedsRoom)?);
+    for field in given.fields() {
+        if let Err(flaw) = check_meaning(field)
+            && let column = rows.find(field.name(), 0, Place::Schema)?
+            && column != IGNORED
+        {
+            return Err(rows.blame(Place::Schema, column, flaw));
+        }
+    }
     let mut sink = Sink { rows: &mut rows, column: 0, first_row: 1, text_bytes: 0 };
-    let (mut rest, mut dictionaries, mut header) = (&body[..], HashMap::new(), None);
-    while let Some((message, buffers)) = next_message(&mut rest)? {
-        let (buffers, version) = (Buffer::from(body.slice_ref(buffers)), message.version());
-        if let Some(dictionary) = message.header_as_dictionary_batch() {
-            read_dictionary(&buffers, dictionary, &given, &mut dictionaries, &version).map_err(unreadable)?;
-            dictionaries.get_mut(&dictionary.id()).map_or(Ok(()), |values| sink.compact(values))?;
-        } else if let Some(batch) = message.header_as_record_batch() {
+    let (mut dictionaries, mut header) = (HashMap::new(), None);
+    for part in parts {
+        let mut rest = &part[..];
+        while let Some((message, bytes)) = next_message(&mut rest)? {
+            let (buffers, version) = (Buffer::from(part.slice_ref(bytes)), message.version());
+            if let Some(dictionary) = message.header_as_dictionary_batch() {
+                read_dictionary(&buffers, dictionary, &given, &mut dictionaries, &version)
+                    .map_err(unreadable)?;
+                dictionaries.get_mut(&dictionary.id()).map_or(Ok(()), |values| sink.compact(values))?;
+            }
+            let Some(batch) = message.header_as_record_batch() else { continue };
             let read = |columns: Option<&[usize]>| {
                 read_record_batch(&buffers, batch, given.clone(), &dictionaries, columns, &version)
                     .map_err(unreadable)
@@ -69,23 +82,40 @@ pub fn decode(body: &Bytes, reading: &Reading, room: usize) -> Result<RecordBatc
                 None => header.insert(sink.rows.header(names().map(Ok), Place::Schema)?),
             };
             sink.rows.admit(count)?;
+            let first_row = sink.first_row;
             for (place, &column) in header.given.iter().enumerate().filter(|it| *it.1 != IGNORED) {
-                let array = match (place.checked_sub(given.fields().len()), &whole) {
-                    (Some(index), _) => Arc::new(indexes[index].values(sink.first_row - 1, count)),
-                    (None, Some(whole)) => whole.column(place).clone(),
-                    (None, None) => read(Some(&[place]))?.column(0).clone(),
-                };
-                sink.column = column;
-                sink.copy_in_parts(&array)?;
+                (sink.column, sink.first_row) = (column, first_row);
+                match (place.checked_sub(given.fields().len()), &whole) {
+                    (Some(index), _) => (0..count).step_by(PART_ROWS).try_for_each(|start| {
+                        let values =
+                            indexes[index].values(first_row - 1 + start, PART_ROWS.min(count - start));
+                        sink.copy_in_parts(&(Arc::new(values) as ArrayRef))
+                    }),
+                    (None, Some(whole)) => sink.copy_in_parts(whole.column(place)),
+                    (None, None) => match Inflating::of((batch, bytes), (&given, place), &dictionaries)? {
+                        Some(column) => column.for_each_part(|array| sink.copy_in_parts(&array)),
+                        None => sink.copy_in_parts(read(Some(&[place]))?.column(0)),
+                    },
+                }?;
             }
             for &column in &header.absent {
-                sink.column = column;
+                (sink.column, sink.first_row) = (column, first_row);
                 sink.extend((0..count).map(|_| None))?;
             }
-            sink.first_row += count;
+            sink.first_row = first_row + count;
         }
     }
     Ok(rows.finish())
+}
+
+/// pandas writes a period as its number since 1970, in a unit that only its metadata has.
+pub fn check_meaning(field: &Field) -> Result<(), Flaw> {
+    match field.extension_type_name() {
+        Some("pandas.period") => {
+            Err(Flaw::Expected("times, and not pandas' periods; call to_timestamp() on them"))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Takes a message and its buffers off the stream, or gives `None` at its end.
@@ -136,7 +166,8 @@ struct Survey {
 }
 
 /// Checks the lengths of a whole stream.
-fn survey(mut rest: &[u8]) -> Result<Survey, BodyError> {
+fn survey(parts: &[Bytes]) -> Result<Survey, BodyError> {
+    let (mut rest, mut later) = (&parts[0][..], parts[1..].iter());
     check_byte_order(rest)?;
     let first = next_message(&mut rest)?.and_then(|(message, _)| message.header_as_schema());
     let schema = first.ok_or_else(|| unreadable("it has no schema"))?;
@@ -145,7 +176,12 @@ fn survey(mut rest: &[u8]) -> Result<Survey, BodyError> {
         return Err(unreadable("a table has no nested columns"));
     }
     let (mut rows, mut inflated, mut dictionaries, mut deltas, mut largest) = (0usize, 0, 0, 0, 0);
-    while let Some((message, body)) = next_message(&mut rest)? {
+    loop {
+        let Some((message, body)) = next_message(&mut rest)? else {
+            let Some(part) = later.next() else { break };
+            rest = part;
+            continue;
+        };
         let before = inflated;
         if let Some(batch) = message.header_as_record_batch() {
             rows = rows.saturating_add(inspect(batch, body, &mut inflated)?);
@@ -213,7 +249,7 @@ fn inspect(batch: ipc::RecordBatch<'_>, body: &[u8], inflated: &mut usize) -> Re
     Ok(rows)
 }
 
-fn split<'a>(rest: &mut &'a [u8], length: i64) -> Result<&'a [u8], BodyError> {
+pub(super) fn split<'a>(rest: &mut &'a [u8], length: i64) -> Result<&'a [u8], BodyError> {
     let head = usize::try_from(length).ok().and_then(|length| rest.split_off(..length));
     head.ok_or_else(|| unreadable("it is cut short"))
 }
@@ -228,13 +264,12 @@ struct Sink<'a> {
 
 impl Sink<'_> {
     fn copy_in_parts(&mut self, array: &ArrayRef) -> Result<(), BodyError> {
-        let first_row = self.first_row;
         // An empty array's type is checked too.
         for start in (0..array.len().max(1)).step_by(PART_ROWS) {
-            self.first_row = first_row + start;
-            self.copy(&array.slice(start, PART_ROWS.min(array.len() - start)))?;
+            let part = array.slice(start, PART_ROWS.min(array.len() - start));
+            self.copy(&part)?;
+            self.first_row += part.len();
         }
-        self.first_row = first_row;
         Ok(())
     }
 

@@ -12,6 +12,7 @@ pub(crate) mod copied;
 pub mod csv;
 mod dates;
 mod frame_index;
+mod inflating;
 mod ipc;
 mod json;
 pub mod json_array;
@@ -29,7 +30,7 @@ use arrow::array::RecordBatch;
 use bytes::Bytes;
 pub use compression::Compression;
 pub use frame_index::FrameIndex;
-pub use ipc::little_endian;
+pub use ipc::{check_meaning, little_endian};
 use layout::{MAX_ROWS, MAX_STRING_BYTES};
 pub use reading::{EmptyRows, Epoch, Ignored, Reading};
 
@@ -112,7 +113,7 @@ pub enum Flaw {
     SecondHeader,
     #[error("a quote or a backslash in this value may be part of its text, or not")]
     QuotingUnsaid,
-    #[error("this may be the empty string, since other values are written as \\N")]
+    #[error("this empty field is the empty string if COPY wrote it, and NULL if a spreadsheet or pandas did")]
     EmptyText,
     #[error(
         "this index of a data frame is kept as a range, which has another number of values than there are rows"
@@ -143,22 +144,24 @@ impl Flaw {
 
 /// Hostile bytes make this fail, but never panic or exhaust memory.
 pub fn decode(format: Format, body: &Bytes, reading: &Reading) -> Result<RecordBatch, BodyError> {
-    decode_within(format, body, reading, usize::MAX)
+    decode_within(format, vec![body.clone()], reading, usize::MAX)
 }
 
 /// Like [`decode`], but stops once the rows would take more than `room` bytes to hold and to encode. A body of a few
 /// bytes can stand for millions of rows, or for hundreds of columns that it leaves out.
+///
+/// Only Arrow may come in several `parts`, each of whole messages. They are dropped as they are read.
 pub fn decode_within(
     format: Format,
-    body: &Bytes,
+    parts: Vec<Bytes>,
     reading: &Reading,
     room: usize,
 ) -> Result<RecordBatch, BodyError> {
     match format {
-        Format::Csv => csv::decode(as_text(body)?, reading, room),
-        Format::Ndjson => json::decode(as_text(body)?, reading, room),
+        Format::Csv => csv::decode(as_text(&parts[0])?, reading, room),
+        Format::Ndjson => json::decode(as_text(&parts[0])?, reading, room),
         // The library asserts much of what it should check.
-        Format::Arrow => catch_unwind(AssertUnwindSafe(|| ipc::decode(body, reading, room)))
+        Format::Arrow => catch_unwind(AssertUnwindSafe(|| ipc::decode(parts, reading, room)))
             .unwrap_or_else(|_| Err(ipc::unreadable("its buffers do not fit its schema"))),
     }
 }

@@ -46,8 +46,8 @@ const OUT_OF_MEMORY: &str = "out of memory";
 const SIGNS_OF_NO_MEMORY: [&str; 5] =
     [OUT_OF_MEMORY, "memory allocation of", "failed to allocate", "not enough memory", "index overflow"];
 
-/// The outer error is this machine's fault, the inner one the file's.
-pub async fn to_arrow(file: Bytes) -> io::Result<Result<Bytes, BodyError>> {
+/// The stream comes in parts, each of whole messages. The outer error is this machine's fault, the inner one the file's.
+pub async fn to_arrow(file: Bytes) -> io::Result<Result<Vec<Bytes>, BodyError>> {
     // This link still leads to the running program after an upgrade has replaced its file.
     let program = if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
     let mut child = Command::new(program)
@@ -67,9 +67,12 @@ pub async fn to_arrow(file: Bytes) -> io::Result<Result<Bytes, BodyError>> {
     drop((stdin, file));
     let (mut stream, mut complaint) = (Vec::new(), Vec::new());
     let read_rows = async {
-        let Ok(length) = stdout.read_u32().await else { return Ok(0) };
-        stream.resize(length as usize, 0);
-        stdout.read_exact(&mut stream).await
+        while let Ok(length) = stdout.read_u32().await {
+            let mut part = vec![0; length as usize];
+            stdout.read_exact(&mut part).await?;
+            stream.push(part.into());
+        }
+        Ok(())
     };
     // To its end, and beside the rows: a child that waits at a full pipe uses no time, so its limit would never end it.
     let read_complaint = async {
@@ -83,7 +86,7 @@ pub async fn to_arrow(file: Bytes) -> io::Result<Result<Bytes, BodyError>> {
     }
     let out_of_time = status.signal() == Some(Signal::SIGKILL as i32);
     let reason = match status.code() {
-        Some(0) => return Ok(Ok(stream.into())),
+        Some(0) => return Ok(Ok(stream)),
         _ if out_of_time || SIGNS_OF_NO_MEMORY.iter().any(|sign| complaint.contains(sign)) => {
             return Ok(Err(BodyError::TooLarge));
         }
@@ -208,9 +211,11 @@ fn convert() -> Result<(), ArrowError> {
         }
         parts.push(part);
     }
-    let (end, mut out) = (writer.into_inner()?, io::stdout().lock());
-    out.write_all(&((length + end.len()) as u32).to_be_bytes())?;
-    parts.iter().try_for_each(|part| out.write_all(part))?;
-    out.write_all(&end)?;
+    parts.push(writer.into_inner()?.into());
+    let mut out = io::stdout().lock();
+    for part in parts {
+        out.write_all(&(part.len() as u32).to_be_bytes())?;
+        out.write_all(&part)?;
+    }
     Ok(out.flush()?)
 }

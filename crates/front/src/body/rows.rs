@@ -39,10 +39,19 @@ pub struct Header {
 
 impl Rows {
     pub fn new(reading: &Reading, expected_rows: usize, room: usize) -> Self {
+        Self::reserving(MAX_DECODED_BYTES / 2, reading, expected_rows, room)
+    }
+
+    /// For a body that says how many rows it has. A column that had to grow would be in memory twice.
+    pub fn of_exactly(reading: &Reading, rows: usize, room: usize) -> Self {
+        Self::reserving(MAX_DECODED_BYTES, reading, rows, room)
+    }
+
+    fn reserving(most_bytes: usize, reading: &Reading, expected_rows: usize, room: usize) -> Self {
         let schema = &reading.schema;
         let widths = schema.fields().iter().map(|field| field.data_type().primitive_width().unwrap_or(4));
         let row_width: usize = widths.sum();
-        let capacity = expected_rows.min(room.min(MAX_DECODED_BYTES / 2) / row_width);
+        let capacity = expected_rows.min(room.min(most_bytes) / row_width);
         let columns =
             schema.fields().iter().map(|field| Column::new(field, capacity, reading.epoch)).collect();
         Self {

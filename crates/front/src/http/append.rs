@@ -16,7 +16,7 @@ use layout::{Table, TableId};
 use peer::{Ack, Admission, Envelope, Error, Generation, Note, Permit, Role, id_from_client, least_width};
 use serde::Deserialize;
 use serde_json::{Value, json};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::error::Refusal;
 use super::producers::checked_name;
@@ -33,6 +33,8 @@ const INLINE_BYTES: usize = 32 << 10;
 const GROWTH: usize = 5;
 /// A retry is read again without at most so many columns that its values do not fit.
 const MOST_MISFITS: usize = 8;
+/// Of a longer stream from Parquet, each part is freed once it is read.
+const KEPT_BYTES: usize = 32 << 20;
 const BETWEEN_TABS: &str = "text/tab-separated-values";
 
 /// A misspelt key would make retries unsafe without a word, so it is refused.
@@ -102,17 +104,20 @@ pub async fn append(
     let sender = Sender { table_id, waiting: Arc::downgrade(&waiting) };
     let expected = FREE_BYTES + growth * bytes.len();
     let turn = if growth == 1 { None } else { Some(front.intake.turn_to_unpack(permit).await?) };
-    let (format, bytes) = content.unpack(&front, bytes).await?;
+    let may_be_wider = ignored.all_unknown && producer.is_some();
+    let file = (may_be_wider && matches!(content, Content::Parquet)).then(|| bytes.clone());
+    let (format, parts) = content.unpack(&front, bytes).await?;
+    let length = parts.iter().map(Bytes::len).sum();
     // Only one body at a time may outgrow its share.
-    let turn = turn.filter(|_| bytes.len() > expected);
-    let admission = front.peer.admit_append(bytes.len()).await?;
+    let turn = turn.filter(|_| length > expected);
+    let admission = front.peer.admit_append(length).await?;
     let peer = front.peer.clone();
     let appending = tokio::spawn(async move {
         let _held = (share, turn);
         let envelope = Envelope {
             permit: Some(permit),
             body: if producer.is_some() {
-                Some(digest(&front, bytes.clone()).await ^ how_read)
+                Some(digest(&front, parts.clone(), length).await ^ how_read)
             } else {
                 None
             },
@@ -124,7 +129,7 @@ pub async fn append(
             is_by_name: table_id.is_none(),
             ignores_unknown: ignored.all_unknown,
         };
-        Append { permit, format, epoch, ignored, quoting, bytes, envelope }
+        Append { permit, format, epoch, ignored, quoting, parts, length, file, envelope }
             .deliver(&front, admission, table, sender)
             .await
     });
@@ -150,11 +155,13 @@ fn parsed<T: FromStr<Err = String>>(parameter: &Option<String>) -> Result<Option
 }
 
 /// The catalog stores it, so the function must never change.
-async fn digest(front: &Front, body: Bytes) -> u64 {
-    if body.len() <= SMALL_BODY_BYTES {
-        return xxh3_64(&body);
-    }
-    front.host.compute(Priority::Normal, move || xxh3_64(&body)).await
+async fn digest(front: &Front, parts: Vec<Bytes>, length: usize) -> u64 {
+    let of_all = move || {
+        let mut digest = Xxh3Default::new();
+        parts.iter().for_each(|part| digest.update(part));
+        digest.digest()
+    };
+    if length <= SMALL_BODY_BYTES { of_all() } else { front.host.compute(Priority::Normal, of_all).await }
 }
 
 #[derive(Clone)]
@@ -164,7 +171,12 @@ struct Append {
     epoch: Option<Epoch>,
     ignored: Ignored,
     quoting: Quoting,
-    bytes: Bytes,
+    /// See [`body::decode_within`].
+    parts: Vec<Bytes>,
+    /// Of them all.
+    length: usize,
+    /// The Parquet that they are made from, if they may be needed again.
+    file: Option<Bytes>,
     envelope: Envelope,
 }
 
@@ -201,7 +213,7 @@ impl Append {
         sender: Sender,
     ) -> Result<Ack, Error> {
         let mut refusal = None;
-        if self.bytes.len() <= SMALL_BODY_BYTES
+        if self.length <= SMALL_BODY_BYTES
             && !self.ignored.all_unknown
             && sender.check(&known, &known).is_ok()
         {
@@ -228,15 +240,23 @@ impl Append {
     }
 
     async fn store(self, front: &Front, admission: &Admission, table: &Arc<Table>) -> Result<Ack, Error> {
-        let Self { permit, format, epoch, ignored, quoting, bytes, envelope } = self;
+        let Self { permit, format, epoch, ignored, quoting, mut parts, length, file, envelope } = self;
         let may_be_wider = ignored.all_unknown && envelope.producer.is_some();
         let mut reading = Reading { epoch, ignored, quoting, ..table.schema.arrow().into() };
-        let (mut room, mut misfits) = (Room::for_body(&front.peer, bytes.len()).await, Vec::new());
+        let (mut room, mut misfits) = (Room::for_body(&front.peer, length).await, Vec::new());
+        let is_freed = parts.len() > 1 && length > KEPT_BYTES;
+        while is_freed && room.bytes < usize::MAX {
+            room.grow(&front.intake, &front.peer, permit).await?;
+        }
         let rows = loop {
             // A short Arrow stream may take long all the same.
-            let inline = format != Format::Arrow && bytes.len() <= INLINE_BYTES && room.share.is_none();
-            let (bytes, how, most) = (bytes.clone(), reading.clone(), room.bytes);
-            let decode = move || body::decode_within(format, &bytes, &how, most);
+            let inline = format != Format::Arrow && length <= INLINE_BYTES && room.share.is_none();
+            if let Some(file) = file.as_ref().filter(|_| parts.is_empty()) {
+                parts = Content::Parquet.unpack(front, file.clone()).await?.1;
+            }
+            let given = if is_freed { std::mem::take(&mut parts) } else { parts.clone() };
+            let (how, most) = (reading.clone(), room.bytes);
+            let decode = move || body::decode_within(format, given, &how, most);
             match if inline { decode() } else { front.host.compute(Priority::Normal, decode).await } {
                 Err(BodyError::NeedsRoom) => room.grow(&front.intake, &front.peer, permit).await?,
                 Err(error) => {
@@ -252,7 +272,7 @@ impl Append {
                 Ok(rows) => break rows,
             }
         };
-        drop(bytes);
+        drop((parts, file));
         if let Some(misfit) = misfits.into_iter().next() {
             return front.peer.recall_narrower(table, rows, &envelope).await?.ok_or(misfit.into());
         }
@@ -308,12 +328,13 @@ impl Parameters {
 }
 
 impl Content {
-    async fn unpack(self, front: &Front, bytes: Bytes) -> Result<(Format, Bytes), Error> {
+    async fn unpack(self, front: &Front, bytes: Bytes) -> Result<(Format, Vec<Bytes>), Error> {
         Ok(match self {
-            Self::Direct(format) => (format, bytes),
-            Self::Compressed(compression, format) => {
-                (format, front.host.compute(Priority::Normal, move || compression.unpack(&bytes)).await?)
-            }
+            Self::Direct(format) => (format, vec![bytes]),
+            Self::Compressed(compression, format) => (
+                format,
+                vec![front.host.compute(Priority::Normal, move || compression.unpack(&bytes)).await?],
+            ),
             Self::Parquet => {
                 let stream = parquet::to_arrow(bytes).await.map_err(|error| {
                     tracing::warn!(%error, "cannot run the Parquet reader");
