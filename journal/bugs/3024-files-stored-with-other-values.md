@@ -1,6 +1,6 @@
 # 3024. Files were confirmed, and stored with other values
 
-**Partly fixed.** An independent review of the known issues found five forms, and a tester of other projects' reports a sixth.
+**Fixed.** An independent review of the known issues found five forms, and a tester of other projects' reports a sixth.
 
 | how it showed | cause | fix | cost |
 | --- | --- | --- | --- |
@@ -12,10 +12,23 @@
 
 Refusing every last line without an end was rejected, since RFC 4180 allows it and editors write it. A lease would show the writers of other containers too, but NFS refuses leases as if there were a writer.
 
-**What is left.** Both are the same bytes from two writers.
+Two forms outlasted those fixes, since two writers give the same bytes. Both are now refused.
 
-- `COPY`'s text with an empty string and no NULL is pandas' file with a NULL ([1828](1828-empty-strings-of-copy.md)). It is read as the latter, with a note that names `--quoting backslash`, under which it loads back exactly.
-  Refusing it would refuse every file between tabs that lacks a text.
-- A half-written line from a pipe, or from a writer that `load` may not see, is a finished file without a last line end.
+| how it showed | fix | cost |
+| --- | --- | --- |
+| `COPY`'s text with an empty string and no NULL was read as pandas' file with a NULL ([1828](1828-empty-strings-of-copy.md)). A row of only empty strings was even skipped | Between tabs or bars an empty text needs `--quoting`, unless an empty number, time or boolean shows that `COPY` did not write the file | A spreadsheet's or a frame's tab-separated file that lacks only texts needs `--quoting csv` |
+| A half-written last line from a pipe became a row | A pipe's last line needs its end. JSON shows its own | `printf` without a last `\n` fails, and is resumed |
+
+**Why `COPY`'s own bytes were not changed.** Its text format has one spelling of the empty string, so a mark could only go elsewhere. These were weighed by reasoning.
+
+| mark | why not |
+| --- | --- |
+| A last line `\.` | Drivers that give the rows of a copy would give one more, and a load sees it after it has stored the rest |
+| A needless escape in the header, as `\id` | PostgreSQL reads it, but pandas and `cut` get a column of that name, and only for some answers |
+| Any | The files of PostgreSQL and of earlier versions would still be misread |
+
+So such a file loads exactly or not at all, and the error names the option. `FORMAT csv` loads without one.
+
+**What stays a limit.** A finished file without a last line end has the bytes of one whose writer died, or cannot be seen.
 
 **Tests.** `tests/files/test_parts_of_lines.py`.

@@ -39,7 +39,7 @@ def quoting(name):
 
 @pytest.mark.parametrize("batch_rows", ["1", "100"])
 @pytest.mark.parametrize(("text", "first", "second"), [
-    ("", None, "backslash"), ('"up"', "none", "csv"), ('"up"', "csv", "none"), ("a\\tb", "backslash", "none"), ("a\\tb", "csv", "backslash")])
+    ("", "csv", "backslash"), ('"up"', "none", "csv"), ('"up"', "csv", "none"), ("a\\tb", "backslash", "none"), ("a\\tb", "csv", "backslash")])
 def test_no_load_is_resumed_with_a_quoting_that_changes_its_rows(load, batch_rows, text, first, second):
     start = f"n\tmessage\n1\t{text}\n"
     assert load(start, "--batch-rows", batch_rows, *quoting(first))
@@ -71,10 +71,10 @@ def test_an_empty_text_beside_a_null_of_copy_is_no_null(cluster, load):
 
 @pytest.mark.parametrize("flags", [[], ["--bad-rows", "bad.tsv"]], ids=["plain", "set_aside"])
 def test_a_later_null_of_copy_ends_the_load(load, flags):
-    assert not load(COPIED, "--batch-rows", "1", *flags) and "anew with `--quoting backslash`" in load.said
+    assert not load(COPIED.replace("\t5", "\t"), "--batch-rows", "1", *flags) and "anew with `--quoting backslash`" in load.said
 
 
-def test_any_other_empty_text_is_null_with_a_note(load):
+def test_an_empty_text_beside_an_empty_number_is_null_with_a_note(load):
     assert load("n\tmessage\tbytes\n1\t\t5\n2\tup\t\n") and "line 2: an empty text is stored as NULL" in load.said
     assert load.stored() == [None, "up"]
 

@@ -7,7 +7,6 @@ import pytest
 
 from clients_tools import connect
 from cluster import PATIENCE, refused
-from known_issues import BugShown, open_bug, shows_the_bug
 
 NUMBERS = itertools.count()
 
@@ -92,9 +91,21 @@ def test_copy_of_one_column_needs_its_quoting_under_any_name_but_csv(cluster, tm
     assert rows(cluster, table) == [[r"a\b"], [None]]
 
 
-@open_bug(3024, raises=BugShown)
-def test_the_empty_strings_of_a_copy_without_nulls_stay_so(cluster, tmp_path):
-    table = new_table(cluster, "id INT, name VARCHAR")
-    cluster.command("load", table, copy_out(cluster, "SELECT 1 AS id, '' AS name", tmp_path / "names.tsv"))
-    with shows_the_bug():
-        assert rows(cluster, table) == [[1, ""]]
+@pytest.mark.parametrize(("columns", "query", "row"), [
+    ("id INT, name VARCHAR", "1 AS id, '' AS name", [1, ""]), ("name VARCHAR NOT NULL, site VARCHAR", "'' AS name, '' AS site", ["", ""]),
+    ("name VARCHAR NOT NULL", "'' AS name", [""])])
+def test_the_empty_strings_of_a_copy_without_nulls_stay_so(cluster, tmp_path, columns, query, row):
+    table, file = new_table(cluster, columns), copy_out(cluster, f"SELECT {query}", tmp_path / "names.tsv")
+    said = cluster.command("load", table, file, ok=False)
+    assert "the empty string if COPY wrote it" in said and "--quoting backslash" in said
+    assert "quoting=backslash" in str(refused(cluster.append, table, file.read_bytes(), "text/tab-separated-values"))
+    cluster.command("load", table, file, "--quoting", "backslash")
+    assert rows(cluster, table) == [row]
+
+
+def test_a_pipes_last_line_needs_its_end(cluster):
+    table = new_table(cluster, "site VARCHAR, bytes BIGINT")
+    said = cluster.command("load", table, "-", "--format", "csv", input="site,bytes\na,1\nb,12", ok=False)
+    assert "line 3 has no end" in said and rows(cluster, table) == [["a", 1]]
+    cluster.command("load", table, "-", "--format", "csv", "--resume", re.search(r"--resume (\w+)", said)[1], input="site,bytes\na,1\nb,12345\n")
+    assert rows(cluster, table) == [["a", 1], ["b", 12345]]

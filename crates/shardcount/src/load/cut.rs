@@ -193,9 +193,10 @@ impl Chunk {
             Some((layout, spelling)) => part::decode(body, layout, of_the_file, spelling.settled)?,
             None => (body::decode(self.format, body, of_the_file)?, None),
         };
+        let lines = (self.format == body::Format::Ndjson).then_some(&body[..]);
         let is_plain = remarks.is_none() && self.constants.is_empty();
         Ok(Decoded {
-            rows: self.constants.fill(rows, &reading.schema),
+            rows: self.constants.fill(rows, lines, &reading.schema)?,
             remarks: remarks.unwrap_or_default(),
             is_plain,
         })

@@ -92,7 +92,8 @@ fn cut(
                 break;
             }
             has_ended = !body.ends_with(b"\n");
-            if has_ended && file.map_or(Ok(false), writers::may_grow)? {
+            // A pipe ends wherever its writer's input did. An object of JSON shows its own end.
+            if has_ended && file.map_or(Ok(csv.is_some()), writers::may_grow)? {
                 body.truncate(start);
                 unfinished = Some(lines_read + 1);
                 break;
@@ -129,12 +130,15 @@ fn cut(
             break;
         }
     }
-    if let Some(line) = unfinished {
-        bail!(
+    match (unfinished, file) {
+        (Some(line), Some(_)) => bail!(
             "line {line} has no end, and the file is still being written; resume the load once that line has its end, or the file is closed"
-        );
+        ),
+        (Some(line), None) => bail!(
+            "line {line} has no end, and a pipe does not show whether it is finished; resume the load with that line's end, which `awk 1` adds"
+        ),
+        (None, _) => Ok(()),
     }
-    Ok(())
 }
 
 /// The line on which a value began with a quote that nothing has closed, in a file whose quoting is not known. That line is
@@ -223,9 +227,9 @@ mod tests {
             chunks.push((String::from_utf8(chunk.body.into())?, chunk.skipped));
             Ok(())
         };
-        csv("f", "a,b\n1,x\n2,\"y\n\"\"z\"\n3,w".as_bytes(), None, (None, Quoting::Unsaid), 2, &mut sink)
+        csv("f", "a,b\n1,x\n2,\"y\n\"\"z\"\n3,w\n".as_bytes(), None, (None, Quoting::Unsaid), 2, &mut sink)
             .unwrap();
-        let expected = [("a,b\n1,x\n2,\"y\n\"\"z\"\n", 0), ("a,b\n3,w", 3)];
+        let expected = [("a,b\n1,x\n2,\"y\n\"\"z\"\n", 0), ("a,b\n3,w\n", 3)];
         assert_eq!(chunks, expected.map(|(body, skipped)| (body.to_owned(), skipped)));
     }
 }

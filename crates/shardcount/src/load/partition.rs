@@ -3,17 +3,17 @@
 //! Spark, pyarrow and DuckDB split a table into such folders, and leave those columns out of the files. A folder fills the
 //! column of its name in every row of a file that lacks that column. What a file has itself goes first.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Component, Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use arrow::array::{ArrayRef, RecordBatch, Scalar};
-use arrow::compute::is_null;
+use arrow::array::{Array, ArrayRef, BooleanArray, RecordBatch, Scalar};
 use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
-use front::body::{self, BodyError, Reading};
+use front::body::{self, BodyError, Flaw, Place, Reading};
 use percent_encoding::percent_decode_str;
+use serde::de::IgnoredAny;
 
 const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 /// Some versions of DuckDB write this for NULL, and the other writers for that text.
@@ -46,12 +46,6 @@ impl Folder {
             Ok(Self { written: written.into(), name: decode(name)?, value })
         };
         Some(folder())
-    }
-
-    /// An exact match comes first, as for a header.
-    fn place_in(&self, table: &Schema) -> Option<usize> {
-        let folded = || table.fields().iter().position(|it| it.name().eq_ignore_ascii_case(&self.name));
-        table.index_of(&self.name).ok().or_else(folded)
     }
 
     pub fn may_be_null(&self) -> bool {
@@ -118,16 +112,16 @@ impl Partition {
     /// For a file that has columns of these `names`.
     pub fn constants(&self, names: &[String], reading: &Reading) -> Result<Constants> {
         let wanted = self.lacking_in(names).filter(|folder| !reading.ignored.names(&folder.name));
-        let constants = wanted.filter_map(|folder| Some((folder, folder.place_in(&reading.schema)?))).map(
-            |(folder, at)| {
+        let constants = wanted
+            .filter_map(|folder| Some((folder, place_in(&reading.schema, &folder.name)?)))
+            .map(|(folder, at)| {
                 let value = folder.value_for(reading.schema.field(at), reading);
                 Ok((
                     at,
                     value.with_context(|| format!("the folder {}", folder.written))?,
                     folder.written.clone(),
                 ))
-            },
-        );
+            });
         constants.collect::<Result<_>>().map(Constants)
     }
 }
@@ -138,7 +132,7 @@ pub fn unknown_names<'a>(
     reading: &Reading,
 ) -> BTreeSet<&'a str> {
     let is_unknown =
-        |it: &&Folder| it.place_in(&reading.schema).is_none() && !reading.ignored.names(&it.name);
+        |it: &&Folder| place_in(&reading.schema, &it.name).is_none() && !reading.ignored.names(&it.name);
     partitions.flat_map(|partition| &*partition.0).filter(is_unknown).map(|folder| &*folder.name).collect()
 }
 
@@ -165,14 +159,46 @@ impl Constants {
         Reading { schema: Arc::new(Schema::new(columns)), ..reading.clone() }
     }
 
-    /// Each row of NDJSON has keys of its own, so only NULLs are filled.
-    pub fn fill(&self, rows: RecordBatch, table: &SchemaRef) -> RecordBatch {
+    /// Each row of NDJSON has keys of its own, so only those of its `lines` are filled that lack the key.
+    pub fn fill(
+        &self,
+        rows: RecordBatch,
+        lines: Option<&[u8]>,
+        table: &SchemaRef,
+    ) -> Result<RecordBatch, BodyError> {
         let mut columns = rows.columns().to_vec();
         for (at, value, _) in &self.0 {
-            let filled =
-                is_null(&columns[*at]).and_then(|nulls| zip(&nulls, &Scalar::new(value), &columns[*at]));
+            let (column, mut lacks) =
+                (table.field(*at), Vec::from_iter((0..rows.num_rows()).map(|row| columns[*at].is_null(row))));
+            let lines = (1..).zip(lines.into_iter().flat_map(|it| it.split(|&byte| byte == b'\n')));
+            for (lacks, (number, line)) in
+                lacks.iter_mut().zip(lines.filter(|it| !it.1.trim_ascii().is_empty()))
+            {
+                if *lacks && has_null_for(line, column, table) {
+                    *lacks = false;
+                    if !column.is_nullable() {
+                        let (place, column) = (Place::Line(number), column.name().clone());
+                        return Err(BodyError::Value { place, column, flaw: Flaw::Null });
+                    }
+                }
+            }
+            let filled = zip(&BooleanArray::from(lacks), &Scalar::new(value), &columns[*at]);
             columns[*at] = filled.expect("the value has its column's type");
         }
-        RecordBatch::try_new(table.clone(), columns).expect("no constant of a NOT NULL column is NULL")
+        Ok(RecordBatch::try_new(table.clone(), columns).expect("no constant of a NOT NULL column is NULL"))
     }
+}
+
+/// For an object that gives this column no other value.
+fn has_null_for(line: &[u8], column: &Field, table: &Schema) -> bool {
+    let keys =
+        || serde_json::from_slice::<BTreeMap<String, IgnoredAny>>(line).unwrap_or_default().into_keys();
+    memchr::memmem::find(line, b"null").is_some()
+        && keys().any(|key| place_in(table, &key).is_some_and(|at| table.field(at) == column))
+}
+
+/// An exact match comes first, as for a header.
+fn place_in(table: &Schema, name: &str) -> Option<usize> {
+    let folded = || table.fields().iter().position(|it| it.name().eq_ignore_ascii_case(name));
+    table.index_of(name).ok().or_else(folded)
 }

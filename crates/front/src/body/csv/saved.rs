@@ -49,9 +49,7 @@ impl fmt::Display for Remark {
             Self::TotalsStored => "this looks like totals, but it fits the table and is stored as a row",
             Self::EmptySkipped => "an empty row is skipped",
             Self::EmptyStored => "an empty row is stored as NULLs",
-            Self::EmptyText => {
-                "an empty text is stored as NULL. If COPY wrote this file, it needs `--quoting backslash`"
-            }
+            Self::EmptyText => "an empty text is stored as NULL, as the file's other empty fields are",
             Self::Missing => "a word for a missing value, such as n/a, is stored as NULL",
             Self::TwoReadings => "a date or number with two readings is read as the file's others are",
         })
@@ -124,9 +122,15 @@ impl<'a> Body<'a> {
 
     /// The place of an empty text that would be the empty string if `COPY` had written it, and is otherwise NULL.
     fn empty_text(&self, record: &Record) -> Option<usize> {
-        let is_open = self.layout.quoting == Quoting::Unsaid && record.shape != Shape::Empty;
+        let is_open = self.layout.quoting == Quoting::Unsaid
+            && (record.shape != Shape::Empty || !self.has_an_empty_null(record));
         let is_stored_text = |at: usize| self.kinds[at] == Kind::Text && self.header.given[at] < self.columns;
         (0..record.fields.len()).find(|&at| is_open && record.fields[at].is_none() && is_stored_text(at))
+    }
+
+    /// Whether a field is empty that can be no string.
+    fn has_an_empty_null(&self, record: &Record) -> bool {
+        record.fields.iter().zip(&self.kinds).any(|(field, &kind)| field.is_none() && kind != Kind::Text)
     }
 
     pub fn records(&self) -> Records<'_> {
@@ -140,6 +144,7 @@ impl<'a> Body<'a> {
         for record in self.records() {
             if record.shape == Shape::Row {
                 filled(&record.fields).for_each(|(at, value)| conventions.learn(self.kinds[at], value));
+                conventions.leaves_null_empty |= self.has_an_empty_null(&record);
                 conventions.has_empty_text |= self.empty_text(&record).is_some();
                 conventions.spells_out_null |= self.layout.quoting == Quoting::Unsaid
                     && filled(&record.fields).any(|(_, value)| value == quoting::NULL);
@@ -236,6 +241,13 @@ pub fn decode(
             },
             _ => None,
         };
+        let is_said_to_be_unused = may_be_unused && reading.empty_rows != EmptyRows::Refuse;
+        match empty_text.filter(|_| !is_said_to_be_unused && (skipped.is_none() || may_be_unused)) {
+            Some(_) if conventions.has_empty_nulls() && skipped.is_some() => {}
+            Some(_) if conventions.has_empty_nulls() => remark(Remark::EmptyText, line),
+            Some(at) => return Err(rows.blame(place, header.given[at], Flaw::EmptyText)),
+            None => {}
+        }
         match (skipped, shape) {
             (Some(skipped), _) => {
                 remark(skipped, line);
@@ -247,13 +259,6 @@ pub fn decode(
             (_, Shape::Header) => remark(Remark::HeaderStored, line),
             (_, Shape::Empty) if fields.iter().all(Option::is_none) => remark(Remark::EmptyStored, line),
             _ => {}
-        }
-        match empty_text {
-            Some(at) if conventions.spells_out_null => {
-                return Err(rows.blame(place, header.given[at], Flaw::EmptyText));
-            }
-            Some(_) => remark(Remark::EmptyText, line),
-            None => {}
         }
         rows.admit(1)?;
         for (at, ((field, &column), &kind)) in fields.iter().zip(&header.given).zip(kinds).enumerate() {

@@ -85,6 +85,8 @@ pub struct Conventions {
     has_unclear_point: bool,
     /// Of a file whose quoting is not known. One that writes `\N` for NULL means no NULL by an empty text.
     pub(super) spells_out_null: bool,
+    /// Whether a number, a time or a boolean is empty, as none is that `COPY` writes.
+    pub(super) leaves_null_empty: bool,
     pub(super) has_empty_text: bool,
     pub(super) sums: Sums,
 }
@@ -97,6 +99,7 @@ impl Conventions {
             dates: [false; 2],
             has_unclear_point: false,
             spells_out_null: false,
+            leaves_null_empty: false,
             has_empty_text: false,
             sums: Sums::default(),
         }
@@ -121,11 +124,17 @@ impl Conventions {
             dates: either(self.dates, later.dates),
             has_unclear_point: self.has_unclear_point || later.has_unclear_point,
             spells_out_null: self.spells_out_null || later.spells_out_null,
+            leaves_null_empty: self.leaves_null_empty || later.leaves_null_empty,
             has_empty_text: self.has_empty_text || later.has_empty_text,
             sums: self.sums.followed_by(later.sums),
         };
         let turns = (self.has_decimal_points(), both.has_decimal_points()) == (Ok(true), Ok(false));
         (!(turns && self.has_unclear_point)).then_some(both)
+    }
+
+    /// Whether the rows show that an empty text is NULL, and not the empty string.
+    pub(super) fn has_empty_nulls(self) -> bool {
+        self.leaves_null_empty && !self.spells_out_null
     }
 
     /// Whether these rows had empty texts that were read as NULL, and `later` ones show that they may be none.

@@ -46,6 +46,7 @@ impl Guess {
 
     pub fn of_string(value: &str) -> Guess {
         match (text::date(value), text::timestamp(value)) {
+            (Ok(_), _) if is_like_a_version(value) => Guess::Text,
             (Ok(_), _) => Guess::Date,
             (_, Ok(_)) if text::has_offset(value) => Guess::Instant,
             (_, Ok(_)) => Guess::Timestamp,
@@ -83,6 +84,11 @@ impl Guess {
             Guess::Nothing | Guess::Digits | Guess::Text => "VARCHAR",
         }
     }
+}
+
+/// Such as `2024.1.2`. Programs that write dates with the year first give each part two digits.
+fn is_like_a_version(date: &str) -> bool {
+    matches!(date.split('.').map(str::len).collect::<Vec<_>>()[..], [4, 1, _] | [4, _, 1])
 }
 
 /// Whether the nearest double has all the digits of this number.

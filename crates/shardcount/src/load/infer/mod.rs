@@ -122,6 +122,7 @@ fn from_arrow(body: &[u8]) -> Result<Columns> {
     let (schema, batches) = (reader.schema(), reader.collect::<Result<Vec<_>, _>>()?);
     let column = |(at, field): (usize, &FieldRef)| {
         let (name, values) = (field.name(), batches.iter().map(|batch| batch.column(at)).collect_vec());
+        body::check_meaning(field).with_context(|| format!("column {name}"))?;
         Ok((name.clone(), type_of(field.data_type(), &values).with_context(|| format!("column {name}"))?))
     };
     schema.fields().iter().enumerate().map(column).collect()
