@@ -6,7 +6,6 @@ from pathlib import Path
 import pytest
 
 from cluster import eventually, program
-from known_issues import BugShown, open_bug, shows_the_bug
 from listening import PEER, Listener, await_empty_spool, spool_files
 from trash.trash_helpers import FAKETIME
 
@@ -36,9 +35,8 @@ def test_a_file_outlasts_the_removal_of_all_who_kept_its_key(start_cluster):
     eventually(lambda: listener.rows(ONCE) == [[20, 20]], "the records")
 
 
-@open_bug(3284, raises=BugShown)
-def test_the_keepers_of_a_peer_that_is_down_are_not_all_removed(start_cluster, tmp_path):
-    cluster, log = start_cluster(peers=25), tmp_path / "log"
+def test_so_does_that_of_a_peer_that_is_down_meanwhile(start_cluster):
+    cluster = start_cluster(peers=25)
     listener = Listener(cluster, "syslog_udp", create=False)
     spool_20(listener)
     cluster.kill(PEER)
@@ -46,10 +44,8 @@ def test_the_keepers_of_a_peer_that_is_down_are_not_all_removed(start_cluster, t
         assert "no longer in the cluster" in cluster.command("remove", f"p{old}")
         cluster.kill(old)
     listener.create()
-    with log.open("w") as file, program(*cluster.peers[PEER]["argv"], stdout=file, stderr=file):
-        eventually(lambda: not spool_files(cluster) or "keep their key has answered" in log.read_text(), "the peer to try its spool")
-        with shows_the_bug():
-            assert not spool_files(cluster)
+    cluster.restart(PEER)
+    eventually(lambda: listener.rows(ONCE) == [[20, 20]], "the records")
 
 
 def test_remove_waits_for_a_file_that_cannot_be_read(start_cluster, tmp_path):

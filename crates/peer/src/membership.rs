@@ -113,6 +113,9 @@ impl Peer {
         if draining && seats == Seats::default() {
             let silent;
             (seats.stripes, silent) = self.kept_and_silent(&cell, peer).await?;
+            if seats.stripes == 0 {
+                self.have_masks_handed_on(peer, cell.snapshot(), &silent).await;
+            }
             seats.needed = seats.stripes == 0 && !self.end_drain(asked, &cell, peer, silent).await?;
         }
         Ok(seats)
@@ -228,6 +231,7 @@ impl Peer {
         if kept > 0 {
             return Err(still_holds());
         }
+        self.have_masks_handed_on(peer, view.snapshot(), &silent).await;
         let (removed, outcome) = self.change(asked, Command::Remove { peer, silent }).await?;
         match outcome {
             Outcome::Refused(Refusal::StillVotes) => {
