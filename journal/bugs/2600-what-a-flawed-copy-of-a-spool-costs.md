@@ -1,11 +1,12 @@
 # 2600. A sound copy does not bring back a spool file's damaged middle
 
-**Open.** It was found by reading, while [bug 2580](2580-a-copy-that-lacks-a-spool-file.md) was fixed.
+**Fixed.** It was found by reading, while [bug 2580](2580-a-copy-that-lacks-a-spool-file.md) was fixed.
 
-A file is one append. So its count passes a damaged chunk that comes before a sound one, and a sound copy of the disk then takes those records for stored. They are counted as `damaged`.
-An append for each sound part would keep them, for one more producer at each damaged place. So a design can end it, and it is no limit.
+**Cause.** A file was one append. So its count passed a damaged chunk that came before a sound one, and a sound copy of the disk then took those records for stored.
 
-**Why that is not built yet.** The count at which a sequel begins is always the start of a file today, and three things rely on that: a route's `until`, a running listener's own batches, and the one attempt that names a batch's counts for a companion.
-Each would have to split a batch where another copy was damaged, or would store the rest of it twice. That is worse than a loss that is counted.
+**Fix.** Each run of sound chunks is a batch of its own (`Opened::parts`), so a damaged place is a gap like a missing file. A route ends where an earlier sequel began (`Route::reach`), and a search joins the sequels' ranges in any order.
+A running listener's batches, inherited files and a companion's counts all go on in a further append from there. Each append names its own counts for a companion, so those needed no change.
 
-**Test.** `test_a_copy_with_a_damaged_middle_leaves_those_records_to_the_sound_disk` shows it on real peers.
+**Cost.** One producer for each damaged place. The flawed copy still counts the records as `damaged`.
+
+**Tests.** `test_a_copy_with_a_damaged_middle_leaves_those_records_to_the_sound_disk`, and the model in `collector::spool::backlog`, whose copies now have damaged records.

@@ -1,6 +1,6 @@
 # 3025. Flows' sums were wrong, and no loss was counted
 
-**Partly fixed.** An independent review of the known issues, and a tester who tried the standards' forms, found these.
+**Fixed.** An independent review of the known issues, and a tester who tried the standards' forms, found these.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
@@ -16,8 +16,16 @@ A tester of the fix found four gaps, which are mended: a sequence hid a rate tha
 
 **Cost.** About 3 MiB for a listener that gets totals, and a further record in its file of exporters, which version 4 passes over. `no_end` and `no_delta` can rise with nothing lost: behind a balancer, and just after a restart.
 
-**What is left.** A total that goes on after an idle timeout counts again if the earlier end went to another listener, came before a restart or has been forgotten, or had the very same totals.
-Ending that needs a note in every row with a total, as [narrow totals](../totals-that-wrap.md) have, and a search of all of them. It has not been built. The manual's query of `reported_bytes` is right in all these cases.
+**Ends that the listener has not heard.** A total that went on after an idle timeout still counted again if the earlier end went to another listener, came before a restart, or was forgotten.
+Saving the listener's memory would mend only the restart. Leaving out the counts of flows that may have ended before would leave out every flow behind a balancer.
+So each final total with a start and a reason now has a [note](../totals-that-wrap.md), of any width. The leader's sweep finds the keys with several ends, and `wraps::repeats` takes back what an end counted beyond its growth.
+It only ever lowers a row's own count, so it does not matter which listeners had subtracted what. Two ends within a second by the exporter's own times are left alone, since they may be of two probes.
+
+That costs such rows about 90 bytes each, as measured for narrow totals, and the sweep now runs on their tables. A flow with several ends is fetched again whenever its hours change. Until the sweep comes, the sum is too high.
+Two ends with the very same times and totals are the bytes of two probes, and both count.
+
+**A selector that was never announced** passed for a filter, so a sequence of 1 in 10 and a lost 1 in 1,000 counted 1 in 10. RFC 5476 has every selector announced, so filters are now remembered, and such a sequence has no rate.
+
 Wraps were mended with [1709](1709-a-total-of-four-bytes-wraps.md).
 
-**Tests.** `tests/listeners/test_words_of_the_standards.py`.
+**Tests.** `tests/listeners/test_words_of_the_standards.py` and `tests/listeners/test_ends_at_two_listeners.py`.

@@ -11,7 +11,6 @@ from pathlib import Path
 import pytest
 
 from cluster import PATIENCE, eventually, program
-from known_issues import BugShown, open_bug, shows_the_bug
 from listening import PEER, Listener, await_empty_spool, spool_files, terminate
 
 ONCE = "SELECT count(*), count(DISTINCT message) FROM t"
@@ -319,7 +318,6 @@ def test_a_copy_that_lacks_a_file_leaves_its_records_to_the_whole_disk(start_clu
         assert eventually(lambda: listener.rows(ONCE), "an answer") == [[has_stored + 3 * count] * 2]
 
 
-@open_bug(2600, raises=BugShown)
 def test_a_copy_with_a_damaged_middle_leaves_those_records_to_the_sound_disk(cluster, tmp_path):
     listener, ends = Listener(cluster, "syslog_udp", create=False), []
     for chunk in range(5):
@@ -339,9 +337,7 @@ def test_a_copy_with_a_damaged_middle_leaves_those_records_to_the_sound_disk(clu
     shutil.copytree(tmp_path / "sound", file.parent, dirs_exist_ok=True)
     cluster.restart(PEER)
     await_empty_spool(cluster)
-    stored = eventually(lambda: listener.rows(ONCE), "an answer")
-    with shows_the_bug():
-        assert stored == [[5, 5]]
+    assert eventually(lambda: listener.rows(ONCE), "an answer") == [[5, 5]]
 
 
 def test_the_next_table_of_a_name_gets_just_what_no_copy_has_stored_in_the_dropped_one(start_cluster, tmp_path):

@@ -3,13 +3,14 @@ import struct
 
 import pytest
 
-from known_issues import BugShown, open_bug, shows_the_bug
+from cluster import eventually
 from listeners.datagrams import BYTES, DOMAIN, DST, FLOW, NOW, PROTOCOL, SELECTOR, SKIPPED, SRC, SRC_PORT, TAKEN, data, flows, ip, message, template, version_5
 from listening import PEER, Listener, heard, terminate
 
 START, TOTAL, REASON, EVENT, INITIATOR = (152, 8), (85, 8), (136, 1), (233, 1), (231, 8)
 FIRST, LAST, BOOTED, OBSERVED, FLAGS, SRC6, DST6, SEQUENCE = (22, 4), (21, 4), (160, 8), (323, 8), (6, 2), (27, 16), (28, 16), (301, 4)
 IDLE, ACTIVE, CLOSED = 1, 2, 3
+FILTER = {SELECTOR: 7, (304, 2): 5}
 BY_PORT = "SELECT src_port, sum(bytes) FROM t GROUP BY 1 ORDER BY 1"
 
 
@@ -43,15 +44,13 @@ def test_a_flow_goes_on_though_its_flags_grow_and_its_replies_do_not(cluster):
     assert listener.rows("SELECT sum(bytes) FROM t") == [[1900]]
 
 
-@open_bug(3025, raises=BugShown)
 def test_a_total_that_goes_on_after_an_idle_timeout_and_a_restart_counts_once(cluster):
     listener = Listener(cluster, "netflow")
     send(listener, report(1000, IDLE))
     assert terminate(cluster) == 0
     cluster.restart(PEER)
     send(listener, report(1500, CLOSED))
-    with shows_the_bug():
-        assert listener.rows(BY_PORT) == [[1, 1500]]
+    eventually(lambda: listener.rows(BY_PORT) == [[1, 1500]], "the first end's count to be taken back")
 
 
 def test_totals_that_begin_anew_at_each_active_timeout_are_a_loss(cluster):
@@ -78,12 +77,21 @@ def test_a_rate_holds_beside_a_sequence_and_unused_fields_of_hashes(cluster):
     assert heard(cluster, "netflow", "SELECT sum(bytes) FROM t", announced, flows(10, FLOW | {SEQUENCE: 1}, sequence=3)) == [[100_000]]
 
 
+def test_a_sequence_has_no_rate_while_one_of_its_selectors_is_not_announced(cluster):
+    listener = Listener(cluster, "netflow", default_sampling={})
+    options = [{SELECTOR: 5, TAKEN: 1, SKIPPED: 9}, {SEQUENCE: 1, SELECTOR: 5, (302, 2): 6}]
+    announced = message(10, 1, *(it for n, option in enumerate(options, 256) for it in (template(10, n, option, scopes=1), data(n, option))))
+    listener.send(announced, flows(10, FLOW | {SEQUENCE: 1}, sequence=2))
+    assert listener.settled()["no_rate"] == 1 and listener.rows("SELECT sum(bytes) FROM t") == [[None]]
+
+
 def test_flows_that_name_their_selection_sequence_also_after_a_restart(cluster):
     """Selector 7 only filters. Sequence 3 samples twice."""
     listener = Listener(cluster, "netflow")
     selectors = [{SELECTOR: selector, TAKEN: 1, SKIPPED: one_in - 1} for selector, one_in in [(5, 10), (6, 1000)]]
     sequences = [{SEQUENCE: n, SELECTOR: first, (302, 2): second} for n, first, second in [(1, 7, 5), (2, 6, 7), (3, 5, 6)]]
     sets = template(10, 257, sequences[0], scopes=1), data(257, *sequences), template(10, 256, selectors[0], scopes=1), data(256, *selectors)
+    sets += template(10, 258, FILTER, scopes=1), data(258, FILTER)
     with listener.senders(["127.0.0.1"]) as [send_from_one_port]:
         send_from_one_port(message(10, 1, *sets))
         assert terminate(cluster) == 0

@@ -1,8 +1,8 @@
 """A leader of version 4 adds no columns for the notes of totals that can wrap, and a listener must not wait for those."""
 from cluster import eventually
-from listeners.test_totals_that_wrap import GB, flow, send
+from listeners.test_totals_that_wrap import ENDED, GB, flow, report, send
 from listening import PEER, Listener
-from versions.upgrading import BINARIES, NEEDS, upgrade
+from versions.upgrading import BINARIES, NEEDS, NEWEST, upgrade
 
 pytestmark = NEEDS[4]
 
@@ -21,3 +21,16 @@ def test_a_total_counts_whole_at_each_stage(start_cluster, binary):
     eventually(lambda: "not noted" not in cluster.command("upgrade", "activate"), "all peers to note the activation")
     send(listener, flow(10, port=2), first=10)
     assert (listener.answer("SELECT sum(bytes) FROM t"), has_notes()) == ([[20 * GB]], True)
+
+
+def test_a_flow_that_wrapped_before_the_upgrade_is_a_loss_and_no_smaller_number(start_cluster, binary):
+    cluster = start_cluster(binary=BINARIES[4])
+    listener, reports = Listener(cluster, "netflow"), [report(n, total * GB) for n, total in enumerate([2, 4, 6, 7], 1)]
+    send(listener, reports[:3])
+    listener.settled()
+    upgrade(cluster, binary, range(14))
+    for step in "activate", "finalize":
+        eventually(lambda step=step: not cluster.request(f"/v1/upgrade/{step}", f'{{"version": {NEWEST}}}')["unaware"], step)
+    send(listener, [reports[3], report(5, 8 * GB, ENDED), *flow(10, port=2)], first=3)
+    assert listener.settled()["before_upgrade"] == 1
+    assert listener.rows("SELECT src_port, sum(bytes) FROM t GROUP BY 1 ORDER BY 1") == [[1, None], [2, 10 * GB]]

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::record::{Record, Time};
 
 /// A time of arrival that is off by no more stays as it is.
-const MOST_ERROR_MICROS: u64 = 5_000_000;
+pub const MOST_ERROR_MICROS: u64 = 5_000_000;
 
 /// How much of a record's time the listener supplied, and for how long it had run when the record came.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,6 +39,10 @@ pub fn in_nearest_year(arrival: Time, within: impl Fn(i32) -> Option<i64>) -> Op
 
 /// `time_after` gives the true time at which the listener had run for so long.
 pub fn correct(record: &mut Record, time_after: impl Fn(Duration) -> Time) {
+    record.time = corrected(record, time_after);
+}
+
+pub fn corrected(record: &Record, time_after: impl Fn(Duration) -> Time) -> Time {
     let micros = record.time.micros();
     let corrected = match record.supplied {
         Supplied::Nothing => None,
@@ -51,5 +55,5 @@ pub fn correct(record: &mut Record, time_after: impl Fn(Duration) -> Time) {
             in_nearest_year(time_after(elapsed), within).and_then(|micros| Time::from_micros(micros.into()))
         }
     };
-    record.time = corrected.unwrap_or(record.time);
+    corrected.unwrap_or(record.time)
 }

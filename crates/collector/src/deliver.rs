@@ -4,6 +4,7 @@
 //! so each record is stored once. A listener claims its records' names from the catalog, and needs neither a clock nor a file
 //! for that. If it cannot ask in time, its backlog draws a series.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,7 +13,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use arrow::array::RecordBatch;
 use host::Priority;
 use layout::{Table, TableId};
-use peer::{Changeover, Envelope, Error, Peer};
+use peer::{Changeover, Envelope, Error, Peer, Since};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -41,8 +42,9 @@ pub struct Producer {
     counters: Arc<Counters>,
     /// See [`record::Rows::unkept`]. It is of the latest attempt, since the table may gain columns between two.
     unkept: AtomicUsize,
-    /// A changeover that cannot change any more, with its table.
-    settled: Option<(TableId, Changeover)>,
+    /// The changeovers that cannot change any more, each with its table.
+    settled: BTreeMap<Since, (TableId, Changeover)>,
+    unnoted: wraps::Unnoted,
     /// This process's own. `None` if it has yet to claim one, or another has ended it.
     route: Option<Route>,
     warnings: Seldom,
@@ -52,10 +54,37 @@ pub struct Producer {
 /// A batch's first record, how many it spans, and its id.
 type Batch = (Name, u64, u64);
 
+/// Whose records a batch has.
+#[derive(Clone, Copy)]
+enum Run<'a> {
+    Own(&'a trail::Keeper),
+    /// With its start if that was saved, and a time before it.
+    Earlier([Option<Time>; 2]),
+}
+
+/// Of a batch's records, so many were `known` to be stored, and so many others were `read`, and then `stored`.
+#[derive(Default)]
+struct Fates {
+    known: u64,
+    read: u64,
+    stored: u64,
+}
+
 impl Producer {
     pub fn new(peer: Peer, spool: Arc<Spool>, source: Arc<Source>, counters: Arc<Counters>) -> Self {
-        let (unkept, settled, route, warnings, warnings_of_additions) = Default::default();
-        Self { peer, spool, source, counters, unkept, settled, route, warnings, warnings_of_additions }
+        let (unkept, settled, unnoted, route, warnings, warnings_of_additions) = Default::default();
+        Self {
+            peer,
+            spool,
+            source,
+            counters,
+            unkept,
+            settled,
+            unnoted,
+            route,
+            warnings,
+            warnings_of_additions,
+        }
     }
 
     /// Appends all that the lane gets, and never ends. `number` is the listener's place among its peer's. See [`Claim::new`] for `left_at`.
@@ -69,14 +98,11 @@ impl Producer {
         self.route = Some(lane.name_by(self.claim(number, left_at)).await);
         loop {
             let mut sent = lane.next().await;
-            let (known, Heard { mut records, .. }) =
-                self.decode(sent.name, sent.records, std::mem::take(&mut sent.chunks)).await;
-            let started = self.date(&mut records).await;
-            _ = timeout(WAIT_FOR_TRAIL, trail.catch_up()).await;
-            if let Some(fates) = self.store((sent.name, sent.records, sent.id), records, started).await {
+            let chunks = std::mem::take(&mut sent.chunks);
+            if let Some(fates) = self.store_chunks((sent.name, sent.id), chunks, Run::Own(&trail)).await {
                 self.spool.note_commit(sent.id);
                 let (records, rest) = (sent.records, lane.committed(sent));
-                self.count(records, known, fates);
+                self.count(records, fates);
                 rest.await;
             }
         }
@@ -85,22 +111,60 @@ impl Producer {
     /// For a file of an earlier run, which had so many sound `records`. `false` if it must be read and sent again.
     pub async fn store_inherited(
         &mut self,
-        file: Batch,
+        file: (Name, u64),
         records: u64,
         chunks: Vec<Opened>,
-        [saved_start, started_after]: [Option<Time>; 2],
+        starts: [Option<Time>; 2],
     ) -> bool {
-        let (known, Heard { started, records: mut batch }) = self.decode(file.0, file.1, chunks).await;
-        let (started, pace) = (started.or(saved_start), self.peer.host().wall_clock_pace());
-        // If that run never learned the time, its own clock stands, and its flows are taken for as old as they may be.
-        if let Some(started) = started.map(dating::clock_of) {
-            batch
-                .iter_mut()
-                .for_each(|it| dating::correct(it, |elapsed| dating::time_of(started + elapsed * pace)));
+        let fates = self.store_chunks(file, chunks, Run::Earlier(starts)).await;
+        fates.map(|fates| self.count(records, fates)).is_some()
+    }
+
+    /// Appends what is missing of a batch's `chunks`. That takes several appends where this disk, or another copy of it, has lost some.
+    async fn store_chunks(
+        &mut self,
+        (first, id): (Name, u64),
+        chunks: Vec<Opened>,
+        run: Run<'_>,
+    ) -> Option<Fates> {
+        let mut fates = Fates::default();
+        for (first, span, mut chunks) in Opened::parts(first, chunks) {
+            while !chunks.is_empty() {
+                let known = Opened::take(&mut chunks, self.stored_of(first, span).await);
+                fates.known += known.iter().map(|chunk| chunk.records).sum::<u64>();
+                let Some(route) = self.route.as_ref().filter(|_| !chunks.is_empty()) else { break };
+                let span = route.reach(first, span);
+                let contents =
+                    Opened::take(&mut chunks, span).into_iter().map(|chunk| chunk.content).collect();
+                let mut heard = self.work_on(span, || Heard::decode(contents)).await;
+                let started = match run {
+                    Run::Own(trail) => {
+                        let started = self.date(&mut heard.records).await;
+                        _ = timeout(WAIT_FOR_TRAIL, trail.catch_up()).await;
+                        started
+                    }
+                    Run::Earlier(starts) => self.date_inherited(&mut heard, starts),
+                };
+                let (read, stored) = self.store((first, span, id), heard.records, started).await?;
+                (fates.read, fates.stored) = (fates.read + read, fates.stored + stored);
+            }
         }
-        let started = started.or(started_after).map_or(UNIX_EPOCH, dating::clock_of);
-        let fates = self.store(file, batch, started).await;
-        fates.map(|fates| self.count(records, known, fates)).is_some()
+        Some(fates)
+    }
+
+    /// Returns the start of their run. If that never learned the time, its own clock stands, and its flows are taken for as old as
+    /// they may be.
+    fn date_inherited(
+        &self,
+        heard: &mut Heard,
+        [saved_start, started_after]: [Option<Time>; 2],
+    ) -> SystemTime {
+        let (started, pace) = (heard.started.or(saved_start), self.peer.host().wall_clock_pace());
+        if let Some(started) = started.map(dating::clock_of) {
+            let time_after = |elapsed| dating::time_of(started + elapsed * pace);
+            heard.records.iter_mut().for_each(|it| dating::correct(it, time_after));
+        }
+        started.or(started_after).map_or(UNIX_EPOCH, dating::clock_of)
     }
 
     /// How many of a batch's `span` records are stored. Unless that is all, this process has a route for the rest afterwards.
@@ -126,10 +190,24 @@ impl Producer {
         };
         let (mut append, mut then) = route.append(first, span);
         if batch.iter().filter_map(Record::flow).any(Flow::has_a_final_total) {
-            leave_out_older_flows(&mut batch, self.changeover().await, started, &self.counters);
+            leave_out_older_flows(
+                &mut batch,
+                self.changeover(Since::CountedOnce).await,
+                started,
+                &self.counters,
+            );
         }
         if wraps::has_sightings(&batch) {
             self.make_room_for_notes(&mut batch, &self.counters).await;
+        }
+        let source = self.source.clone();
+        if let Cargo::Records(additions) = &source.cargo
+            && wraps::Unnoted::may_concern(&batch)
+        {
+            let (times, table) = ((self.changeover(Since::Noted).await, started), self.table().await);
+            self.unnoted
+                .leave_out_their_flows(&mut batch, (&self.peer, &table, additions), times, &self.counters)
+                .await;
         }
         if let Some(mut reports) =
             self.make_room_for(&mut batch, Origin { batch: id, attempt: append.name }).await
@@ -140,7 +218,8 @@ impl Producer {
                 if self.stored_of(first, span).await > 0 {
                     return None;
                 }
-                (append, then) = self.route.as_ref()?.append(first, span);
+                let route = self.route.as_ref().filter(|route| route.reach(first, span) == span)?;
+                (append, then) = route.append(first, span);
                 reports.origin.attempt = append.name;
             }
             self.spool.keep(&self.source, reports, &self.counters).await;
@@ -174,17 +253,10 @@ impl Producer {
         }
     }
 
-    /// Of these `records`, so many were `known` to be stored.
-    fn count(&self, records: u64, known: u64, (read, stored): (u64, u64)) {
+    fn count(&self, records: u64, Fates { known, read, stored }: Fates) {
         self.counters.lose(Loss::Damaged, records.saturating_sub(known + read) as usize);
         self.counters.lose(Loss::Refused, read.saturating_sub(stored) as usize);
         self.counters.stored.inc_by(known + stored);
-    }
-
-    /// How many of a batch's records are stored, and the others.
-    async fn decode(&mut self, first: Name, records: u64, chunks: Vec<Opened>) -> (u64, Heard) {
-        let (known, rest) = Opened::after(chunks, self.stored_of(first, records).await);
-        (known, self.work_on(records, || Heard::decode(rest)).await)
     }
 
     async fn work_on<T: Send + 'static>(&self, records: u64, work: impl FnOnce() -> T + Send + 'static) -> T {
@@ -231,16 +303,16 @@ impl Producer {
         now - run_for
     }
 
-    async fn changeover(&mut self) -> Changeover {
+    async fn changeover(&mut self, since: Since) -> Changeover {
         let mut pause = pauses();
         loop {
             let table = self.table().await;
-            if let Some((_, changeover)) = self.settled.filter(|&(id, _)| id == table.id) {
+            if let Some(&(_, changeover)) = self.settled.get(&since).filter(|it| it.0 == table.id) {
                 return changeover;
             }
-            match self.peer.changeover(&table).await {
+            match self.peer.changeover(&table, since).await {
                 Ok((changeover, is_final)) => {
-                    self.settled = is_final.then_some((table.id, changeover));
+                    self.settled.extend(is_final.then_some((since, (table.id, changeover))));
                     return changeover;
                 }
                 Err(error) => self.warn(&error),
@@ -271,7 +343,7 @@ impl Producer {
         }
     }
 
-    /// Has the table get the columns for the notes of narrow totals.
+    /// Has the table get the columns for the notes of totals.
     async fn make_room_for_notes(&self, batch: &mut [Record], counters: &Counters) {
         let mut pause = pauses();
         loop {

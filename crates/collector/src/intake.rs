@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 
 use crate::counters::Counters;
-use crate::dating::time_of;
+use crate::dating::{clock_of, corrected, time_of};
 use crate::queue::Chunks;
 use crate::record::{Record, Time};
 use crate::spool::{Chunk, Label, Lane, Parcel};
@@ -46,12 +46,16 @@ pub async fn run(
 ) {
     while let Some((first, since)) = chunks.first().await {
         has_begun.cancel();
-        let by_the_clock = time_of(host.wall_clock()).micros();
         let (all, weight) = chunks.fill(first, since).await;
         let records = all.len() as u64;
-        let mut label = Label { records, weight, since: Some(by_the_clock), ..Label::default() };
+        let (started, pace) = (*counters.witnessed_start.lock(), host.wall_clock_pace());
+        let time = |record: &Record| match started.map(clock_of) {
+            Some(started) => corrected(record, |elapsed| time_of(started + elapsed * pace)).micros(),
+            None => record.time.micros(),
+        };
+        let mut label = Label { records, weight, since: all.iter().map(time).min(), ..Label::default() };
         label.note(all.iter().map(|record| record.sender));
-        let mut content = format::encode(&Heard { started: *counters.witnessed_start.lock(), records: all });
+        let mut content = format::encode(&Heard { started, records: all });
         content.shrink_to_fit();
         // A chunk of one record takes as much room as that did, for its label and its place in the lane.
         let bytes = (content.len() + size_of::<Record>()).min(weight);

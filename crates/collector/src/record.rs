@@ -96,7 +96,7 @@ pub struct Flow {
     pub is_undeclared: bool,
     pub began: Began,
     pub is_counted_in_part: bool,
-    /// Only with a narrow total. The row has a note of it.
+    /// Only with a narrow total, or a final one that may not be its flow's only one. The row has a note of it.
     pub sighting: Option<Box<Sighting>>,
 }
 

@@ -3,6 +3,7 @@
 //! A listener can do without either, at the cost of flows that are counted as dropped. So a disk that fails, is full or
 //! hangs never stops it: writes go on in the background, one at a time, and nothing waits long for them.
 
+use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -29,7 +30,14 @@ pub const CLAIMS: Kind<Vec<Claim>> = Kind::first("claims", 1);
 /// The third, which version 3 neither writes nor reads.
 pub const RESTARTS: Kind<Vec<Option<u64>>> = Kind::first("restarts", 1);
 /// The fourth, which version 4 neither writes nor reads.
-pub const SEQUENCES: Kind<Vec<Sequences>> = Kind::first("sequences", 1);
+pub const SEQUENCES: Kind<Vec<Sequences>> = Kind {
+    name: "sequences",
+    version: 2,
+    upgrade: |version, payload| match version {
+        1 => Ok(format::decode::<Vec<BTreeMap<_, _>>>(payload)?.into_iter().map(Sequences::from).collect()),
+        other => Err(Undecodable::Version(other)),
+    },
+};
 /// So that what is still in use does not seem expired after a crash.
 const REFRESH_EVERY: Duration = Duration::from_secs(20 * 60);
 /// A switch's flash wears out, so the file is written at this rate on average, and at most so far ahead of that.

@@ -54,7 +54,7 @@ pub use access::{Permit, fingerprint, root_fingerprint};
 pub use append::{Ack, Admission, Envelope, least_width};
 pub use catalog::{CellId, FailureZone, Fingerprint, Founding, Role, Ticket, UpgradeStep};
 pub use catalog::{Fenced, Generation, Note};
-pub use changeover::Changeover;
+pub use changeover::{Changeover, Since};
 pub use companion::companion_schema;
 pub use config::{Config, Settings};
 pub use detector::Began;

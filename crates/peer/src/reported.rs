@@ -38,6 +38,10 @@ pub(crate) fn takes_flows(table: &Table) -> bool {
     !table.schema.is_lookup() && ["bytes", "packets"].iter().any(|name| table.schema.find(name).is_some())
 }
 
+pub(crate) fn keeps_reports(table: &Table) -> bool {
+    takes_flows(table) && table.schema.find("reported_as").is_some()
+}
+
 /// `None` unless it is one of these columns, and the table can take it.
 pub(crate) fn addition(table: &Table, column: &str) -> Option<Command> {
     let (schema, &(name, ty, beside)) =

@@ -5,6 +5,8 @@
 
 /// No client may use this name, since it begins as a listener's.
 pub const PRODUCER: &str = "listener-p0-changeover";
+/// A mark of the same kind, with the time from which the reports of totals that can wrap have had notes. Version 5 began those.
+pub const OF_NOTES: &str = "listener-p0-notes";
 /// The mark until somebody has read a clock. Any higher one is in milliseconds since 1970.
 pub const UNDATED: u64 = 1;
 

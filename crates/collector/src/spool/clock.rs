@@ -2,6 +2,7 @@
 //!
 //! A chunk has that time if it was known when the chunk was made. For those made earlier, the time is saved once it is learned.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use format::Kind;
@@ -11,7 +12,7 @@ use tokio::time::{sleep, timeout};
 use super::key::Key;
 use super::{Source, Spool};
 use crate::counters::Counters;
-use crate::dating::time_of;
+use crate::dating::{MOST_ERROR_MICROS, time_of};
 use crate::record::Time;
 use crate::saved;
 
@@ -50,6 +51,10 @@ impl Spool {
         if counters.witnessed_start.lock().replace(start).is_some() || counters.received.get() == 0 {
             return;
         }
+        let (host, started) = (self.peer.host(), counters.started);
+        let own_start = time_of(host.wall_clock() - started.elapsed() * host.wall_clock_pace());
+        let lead = own_start.micros() - start.micros();
+        self.clock_lead.fetch_max(if lead.unsigned_abs() > MOST_ERROR_MICROS { lead } else { 0 }, Relaxed);
         let save = async {
             let mut starts = self.saved_starts().await;
             starts.push((run_of(&self.key, source), start));

@@ -7,6 +7,7 @@
 //! very attempt. A process that sends the batch again does so under another name, and keeps its own counts. So they are stored
 //! once, whichever copies of the disk have kept some.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -137,12 +138,12 @@ impl Spool {
         (first, flows): (Name, u64),
         chunks: &[Opened],
     ) {
-        let after = |stored| {
-            let rest = chunks.iter().filter(move |chunk| chunk.before >= stored);
+        let within = |flows: Range<u64>| {
+            let rest = chunks.iter().filter(move |chunk| flows.contains(&chunk.before));
             rest.filter_map(|chunk| format::decode::<Reports>(&chunk.content).ok())
         };
         let (batches, attempts): (Vec<_>, Vec<_>) =
-            after(0).map(|it| (it.origin.batch, it.origin.attempt)).unzip();
+            within(0..flows).map(|it| (it.origin.batch, it.origin.attempt)).unzip();
         _ = self.parted.subscribe().wait_for(|parted| !batches.iter().any(|it| parted.contains(it))).await;
         let (own, token) = (Mutex::new(route.take()), self.peer.host().random());
         let attempt = || async {
@@ -152,24 +153,25 @@ impl Spool {
                 *own.lock() = claimed;
             }
             let Some(route) = own.lock().clone().filter(|route| route.stored_from(first) < flows) else {
-                return Ok(());
+                return Ok(true);
             };
+            let reach = route.reach(first, flows);
             let (schema, stored) = (to.schema.arrow(), route.stored_from(first));
             let failed = self.failed_of(&*self.peer.table_to_append_to(table).await?, &attempts).await?;
-            let batches = after(stored)
+            let batches = within(stored..reach)
                 .filter(|reports| !failed.contains(&reports.origin.attempt))
                 .map(|reports| reports.into_rows(&schema))
                 .collect::<Result<Vec<_>, _>>()?;
             let rows = self.peer.without_closed_times(&to, &concat_batches(&schema, &batches)?);
             drop(batches);
-            let (append, then) = route.append(first, flows);
+            let (append, then) = route.append(first, reach);
             let outcome = self.peer.append_in(&to, rows, &self.envelope(append)).await;
             if let Ok(_) | Err(Error::StaleSequence { .. }) = outcome {
-                *own.lock() = outcome.is_ok().then_some(then);
+                *own.lock() = (outcome.is_ok() && reach == flows).then_some(then);
             }
-            Ok(outcome.map(drop)?)
+            Ok(outcome.map(|_| reach == flows)?)
         };
-        persist(attempt).await;
+        while !persist(attempt).await {}
         *route = own.into_inner();
     }
 }

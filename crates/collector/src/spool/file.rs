@@ -92,7 +92,7 @@ pub struct Label {
     pub records: u64,
     /// See [`super::backlog::Chunk::weight`].
     pub weight: usize,
-    /// When the first came, in microseconds by its peer's clock.
+    /// The earliest of their times, in microseconds. Times of arrival are by the peer's own clock until it knows the cluster's.
     pub since: Option<i64>,
     /// Some of them, if there are many.
     pub senders: BTreeSet<IpAddr>,
@@ -156,10 +156,26 @@ pub struct Opened {
 }
 
 impl Opened {
-    /// Leaves out the chunks with a batch's first records, which are `stored`. Returns their number of records, and the rest.
-    pub fn after(chunks: Vec<Self>, stored: u64) -> (u64, Vec<Vec<u8>>) {
-        let (known, rest): (Vec<_>, Vec<_>) = chunks.into_iter().partition(|chunk| chunk.before < stored);
-        (known.iter().map(|chunk| chunk.records).sum(), rest.into_iter().map(|chunk| chunk.content).collect())
+    /// Parts the chunks of the batch that begins at `first` wherever some are missing, since another copy of the disk may have
+    /// those. Each part is a batch of its own, with its first record and its number of records.
+    pub fn parts(first: Name, chunks: Vec<Self>) -> Vec<(Name, u64, Vec<Self>)> {
+        let mut parts = Vec::<(Name, u64, Vec<Self>)>::new();
+        for chunk in chunks {
+            let name = first.plus(chunk.before);
+            match parts.last_mut().filter(|(first, records, _)| first.plus(*records) == name) {
+                Some((_, records, part)) => {
+                    part.push(Self { before: *records, ..chunk });
+                    *records += chunk.records;
+                }
+                None => parts.push((name, chunk.records, vec![Self { before: 0, ..chunk }])),
+            }
+        }
+        parts
+    }
+
+    /// Takes the chunks that are among a batch's first so many `records`.
+    pub fn take(chunks: &mut Vec<Self>, records: u64) -> Vec<Self> {
+        chunks.extract_if(.., |chunk| chunk.before < records).collect()
     }
 }
 
@@ -227,7 +243,7 @@ mod tests {
             damaged[at] ^= 1;
             let (left, hit) = (Contents::of(&damaged), (at / length) as u8);
             assert_eq!(
-                Opened::after(left.open(&cipher), 0).1.concat(),
+                Vec::from_iter(left.open(&cipher).into_iter().flat_map(|chunk| chunk.content)),
                 Vec::from_iter((0..3).filter(|&it| it != hit))
             );
             assert_eq!((left.unsound_bytes, left.missing), (length, if hit < 2 { 5 } else { 0 }));

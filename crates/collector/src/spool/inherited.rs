@@ -86,6 +86,11 @@ impl Spool {
         };
         let mut names = Vec::from_iter(names.iter().filter_map(|name| Name::parse(name)));
         names.sort();
+        // The files need their keepers also after the last listener has been removed.
+        if listeners.is_empty() && !names.is_empty() {
+            let spool = self.clone();
+            tokio::spawn(host::vital(async move { spool.keep_a_lock().await }));
+        }
         {
             let mut ledger = self.ledger.lock();
             ledger.files.extend(names.iter().map(|&name| (name, None)));
@@ -190,13 +195,15 @@ impl Spool {
                 counters.stored.inc_by(label.records);
             } else if source.has_records() {
                 let (chunks, starts) = self.open(name).await?;
-                if !producer.store_inherited((name, span, batch), label.records, chunks, starts).await {
+                if !producer.store_inherited((name, batch), label.records, chunks, starts).await {
                     continue;
                 }
             } else {
                 let (chunks, _) = self.open(name).await?;
-                of_reports.take_if(|route| !route.leads_to(name));
-                self.store_reports(&source.table, &mut of_reports, (name, span), &chunks).await;
+                for (first, flows, chunks) in Opened::parts(name, chunks) {
+                    of_reports.take_if(|route| !route.leads_to(first));
+                    self.store_reports(&source.table, &mut of_reports, (first, flows), &chunks).await;
+                }
             }
             self.note_commit(batch);
             self.remove(name).await;

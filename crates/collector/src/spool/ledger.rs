@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use peer::Behind;
 use prometheus_client::metrics::family::Family;
@@ -95,7 +96,8 @@ impl Spool {
                 senders: label.senders.iter().map(|&sender| own_host.name_of(sender)).collect(),
                 records: label.records,
                 bytes,
-                since_seconds: label.since.unwrap_or(0) / 1_000_000,
+                since_seconds: (label.since.unwrap_or(0) - self.clock_lead.load(Relaxed))
+                    .div_euclid(1_000_000),
             }
         };
         (late.map(describe).chain(unread).collect(), is_listed)

@@ -21,6 +21,7 @@ mod writer;
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
 
 pub use backlog::Chunk;
 pub use file::{Cargo, Label, Name, Opened, Source};
@@ -48,6 +49,8 @@ pub struct Spool {
     lock: watch::Sender<Option<Lock>>,
     /// See [`file::Header::started_after`]. It is set before the lock.
     started_after: Mutex<Option<Time>>,
+    /// By so many microseconds this peer's clock was fast for the records that came before it knew the time.
+    clock_lead: AtomicI64,
     saving_a_start: tokio::sync::Mutex<()>,
     ledger: Mutex<Ledger>,
     /// By their ids, the batches whose counts for a companion have been kept, and that are not known to be committed.
@@ -62,13 +65,14 @@ pub struct Spool {
 
 impl Spool {
     pub fn new(peer: Peer, writes: TaskTracker) -> Arc<Self> {
-        let (key, (lock, started_after, saving_a_start, ledger, parted, lanes, surveyed)) =
+        let (key, (lock, started_after, clock_lead, saving_a_start, ledger, parted, lanes, surveyed)) =
             (peer.host().random_key(), Default::default());
         let spool = Arc::new(Self {
             peer,
             key,
             lock,
             started_after,
+            clock_lead,
             saving_a_start,
             ledger,
             parted,

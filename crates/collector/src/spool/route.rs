@@ -14,6 +14,9 @@
 //!
 //! Nobody can know that a run which crashed has left no file on some other copy of its disk, so its count stays for good.
 
+use std::cmp::Ordering;
+use std::collections::BTreeSet;
+
 use peer::Note;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -31,6 +34,11 @@ impl Name {
         (self.sequence >> RECORD_BITS) as usize
     }
 
+    /// The name of the record that comes so many later.
+    pub fn plus(self, records: u64) -> Self {
+        Self { sequence: self.sequence + records, ..self }
+    }
+
     /// How many of its run's records come before this one.
     fn before(self) -> u64 {
         (self.sequence & ((1 << RECORD_BITS) - 1)).saturating_sub(1)
@@ -44,7 +52,7 @@ pub struct Route {
     /// The counts of the earlier runs. A sequel has in their place the count at which it began.
     ended: Vec<u64>,
     stored: u64,
-    /// Where the next records begin that an earlier sequel has stored. That is the start of a batch.
+    /// Where the next records begin that an earlier sequel has stored. That is the start of a chunk.
     until: u64,
 }
 
@@ -63,8 +71,8 @@ pub struct Search {
     records: u64,
     /// Without a gap from `first` on, and counted from the start of the run.
     stored: u64,
-    /// See [`Route::until`].
-    until: u64,
+    /// What the sequels have stored, from one count to another.
+    parts: BTreeSet<(u64, u64)>,
 }
 
 pub enum Found {
@@ -81,7 +89,10 @@ pub enum Found {
 pub enum Fate {
     /// Or the catalog has forgotten its run.
     Committed,
+    /// Unless a recovery has given it up.
     Never,
+    /// The count has gone back, so it no longer tells.
+    Unknown,
     /// It may still be on its way. Append this without rows, and read the note again.
     MustEnd(Append),
 }
@@ -134,7 +145,12 @@ impl Route {
 
     /// The same, for a run that has itself given up all that is missing before `first`.
     pub fn may_skip_to(&self, first: Name) -> bool {
-        first.before() < self.until
+        first.before().max(self.stored) < self.until
+    }
+
+    /// How many of so many `records` from `first` on come before any that an earlier sequel has stored.
+    pub fn reach(&self, first: Name, records: u64) -> u64 {
+        records.min(self.until.saturating_sub(first.before()))
     }
 
     /// How many of the records from `first` on are stored.
@@ -143,6 +159,7 @@ impl Route {
     }
 
     /// The append that brings what is missing of so many `records` from `first` on, and the route once it is committed.
+    /// They must be within its [reach](Self::reach).
     pub fn append(&self, first: Name, records: u64) -> (Append, Self) {
         assert!(self.stored_from(first) < records, "a count only rises");
         let then = Self { stored: first.before() + records, ..self.clone() };
@@ -181,7 +198,7 @@ impl Search {
             first,
             records,
             stored: first.before(),
-            until: u64::MAX,
+            parts: BTreeSet::new(),
         }
     }
 
@@ -190,16 +207,17 @@ impl Search {
         let is_sequel = series != self.first.series;
         let began = counts.first().copied().filter(|_| is_sequel).unwrap_or(0);
         let count = counts.get(self.run).copied().unwrap_or(began);
-        if began <= self.stored {
+        self.parts.extend((began < count).then_some((began, count)));
+        while let Some((_, count)) = self.parts.first().copied().filter(|part| part.0 <= self.stored) {
             self.stored = self.stored.max(count);
-        } else if began < count {
-            self.until = self.until.min(began);
+            self.parts.pop_first();
         }
         if self.stored >= self.first.before() + self.records {
             return Found::AllStored;
         }
         if is_sequel && counts.is_empty() {
-            let route = Route { series, ended: vec![self.stored], stored: self.stored, until: self.until };
+            let until = self.parts.first().map_or(u64::MAX, |part| part.0);
+            let route = Route { series, ended: vec![self.stored], stored: self.stored, until };
             let append = Append { name: Route::drawn(series).next(), note: route.note() };
             return Found::Unclaimed(Claim { append, route });
         }
@@ -215,10 +233,13 @@ impl Fate {
     /// By the note of its series.
     pub fn of(attempt: Name, note: Note) -> Self {
         let (counts, run, before) = (decode(note), attempt.run(), attempt.before());
-        if counts.get(run) != Some(&before) {
-            return Self::Committed;
+        match counts.get(run).map(|count| count.cmp(&before)) {
+            None | Some(Ordering::Greater) => Self::Committed,
+            Some(Ordering::Less) => Self::Unknown,
+            Some(Ordering::Equal) => {
+                Append::ending(attempt.series, counts, run, before).map_or(Self::Never, Self::MustEnd)
+            }
         }
-        Append::ending(attempt.series, counts, run, before).map_or(Self::Never, Self::MustEnd)
     }
 }
 

@@ -48,6 +48,9 @@ impl Spool {
     }
 
     /// Those of these `attempts` that will never be committed. Nobody may be sending them any more.
+    ///
+    /// A note says the same of an attempt that a recovery has given up, whose records nobody has left to send again. So after any
+    /// recovery, an attempt has failed only if another has stored its records.
     pub(super) async fn failed_of(&self, table: &Table, attempts: &[Name]) -> Result<Vec<Name>, Error> {
         let (mut notes, mut failed) = (BTreeMap::new(), Vec::new());
         for &attempt in attempts {
@@ -59,7 +62,10 @@ impl Spool {
                 notes.insert(attempt.series, note);
                 match Fate::of(attempt, note) {
                     Fate::Committed => {}
-                    Fate::Never => failed.push(attempt),
+                    Fate::Never if self.peer.recovered_at() == 0 => failed.push(attempt),
+                    Fate::Never | Fate::Unknown => {
+                        failed.extend(self.is_superseded(table, attempt).await?.then_some(attempt));
+                    }
                     Fate::MustEnd(append) => {
                         self.take(table, append, self.peer.host().random()).await?;
                         notes.remove(&attempt.series);
@@ -70,6 +76,18 @@ impl Spool {
             }
         }
         Ok(failed)
+    }
+
+    /// Whether a sequel has stored the first record of this `attempt`.
+    async fn is_superseded(&self, table: &Table, attempt: Name) -> Result<bool, Error> {
+        let mut search = Search::new(attempt, 1);
+        loop {
+            match search.read(self.note_of(table, search.series).await?) {
+                Found::AllStored => return Ok(true),
+                Found::Sequel => {}
+                Found::MustEnd(_) | Found::Unclaimed(_) => return Ok(false),
+            }
+        }
     }
 
     pub fn envelope(&self, Append { name, note }: Append) -> Envelope {

@@ -7,9 +7,11 @@ use std::collections::BTreeMap;
 use layout::TableId;
 
 use super::note::{Correction, Note};
+use super::repeats::Repeats;
 use super::report::Report;
-use super::{Identity, MOST_BYTES, Sighting, Wraps};
+use super::{Identity, MOST_BYTES, Part, Sighting, Wraps};
 use crate::count::Meaning;
+use crate::rate::Rate;
 
 /// So many rows have this key, these addresses and this note.
 #[derive(Clone, Copy, Debug)]
@@ -35,36 +37,74 @@ pub struct Owed {
 pub struct Audit {
     table: TableId,
     wraps: Wraps,
+    repeats: Repeats,
+}
+
+impl Owed {
+    /// Whether it takes counts back, and is no row of wraps.
+    pub fn takes_back(&self) -> bool {
+        self.is_withdrawal || self.note.end.is_some_and(|end| end.part == Part::Repeated)
+    }
+}
+
+/// What so many rows add, before it is multiplied.
+pub fn sum_of<'a>(entries: impl Iterator<Item = &'a Entry> + Clone) -> [i128; 2] {
+    [0, 1].map(|unit| entries.clone().map(|it| i128::from(it.note.adds[unit]) * i128::from(it.rows)).sum())
+}
+
+/// What takes rows from the totals that are `stored` to those that are `wanted`: as a note's `adds`, and multiplied.
+pub fn difference(stored: [i128; 2], wanted: [i128; 2], rate: Rate) -> Option<[[i64; 2]; 2]> {
+    let scaled = |count: i128| {
+        Some(rate.scale::<i64>(u64::try_from(count.unsigned_abs()).ok()?).ok()? * count.signum() as i64)
+    };
+    let (mut adds, mut counts) = ([0; 2], [0; 2]);
+    for unit in [0, 1] {
+        counts[unit] = scaled(wanted[unit])?.checked_sub(scaled(stored[unit])?)?;
+        adds[unit] = (wanted[unit] - stored[unit]).try_into().ok()?;
+    }
+    Some([adds, counts])
 }
 
 impl Entry {
+    /// Its key and its addresses.
+    pub fn flow(&self) -> u128 {
+        u128::from(self.key.cast_unsigned()) << 64 | u128::from(self.addresses)
+    }
+
+    pub fn part(&self) -> Part {
+        self.note.end.map_or(Part::Whole, |end| end.part)
+    }
+
     fn sighting(&self) -> Sighting {
         let Note { variant, is_unique, meaning, report, .. } = self.note;
-        let key = u128::from(self.key.cast_unsigned()) << 64 | u128::from(self.addresses);
-        Sighting::new(Identity { key, variant, is_unique }, 0, report, meaning, None)
+        Sighting::new(Identity { key: self.flow(), variant, is_unique }, 0, report, meaning, None)
     }
 }
 
 impl Audit {
     pub fn of(table: TableId) -> Self {
-        Self { table, wraps: Wraps::default() }
+        Self { table, wraps: Wraps::default(), repeats: Repeats::default() }
     }
 
     pub fn is_full(&self) -> bool {
-        self.wraps.bytes > MOST_BYTES
+        self.wraps.bytes + self.repeats.bytes() > MOST_BYTES
     }
 
     /// Takes all entries of the next place in the notes' order. `fit` says whether the table can hold such counts.
     pub fn read(&mut self, entries: &[Entry], fit: impl Fn([i64; 2]) -> bool) -> Vec<Owed> {
         let mut endings = BTreeMap::<_, Vec<_>>::new();
-        for (at, entry) in entries.iter().enumerate() {
+        for (at, entry) in entries.iter().enumerate().filter(|(_, it)| it.part() == Part::Whole) {
             let mut sighting = entry.sighting();
             match sighting.meaning {
                 Meaning::Final => endings.entry((sighting.identity, sighting.report)).or_default().push(at),
                 _ => self.wraps.hear(&mut sighting, 0),
             }
         }
-        endings.into_values().filter_map(|places| self.end(entries, &places, &fit)).collect()
+        let mut owed =
+            Vec::from_iter(endings.into_values().filter_map(|places| self.end(entries, &places, &fit)));
+        let repeated = self.repeats.read(self.table, entries, &owed);
+        owed.extend(repeated.into_iter().filter(|it| fit(it.counts)));
+        owed
     }
 
     fn end(&mut self, entries: &[Entry], places: &[usize], fit: impl Fn([i64; 2]) -> bool) -> Option<Owed> {
@@ -76,9 +116,7 @@ impl Audit {
             let Note { counted_in, correction, .. } = entries[at].note;
             counted_in.filter(|it| it.0 == self.table && correction.is_none()).map(|(_, rate)| (at, rate))
         })?;
-        let stored = [0, 1].map(|unit| {
-            all.clone().map(|it| i128::from(it.note.adds[unit]) * i128::from(it.rows)).sum::<i128>()
-        });
+        let stored = sum_of(all.clone());
         let latest = all.clone().filter_map(|it| it.note.correction).max();
         let counted = latest.map_or(stored.map(|sum| u64::try_from(sum).unwrap_or(0)), |it| it.totals);
         let whole = |last: &Report| self.wraps.whole(identity, &track, last);
@@ -91,15 +129,8 @@ impl Audit {
             Some(whole) => Some([0, 1].map(|unit| whole.values()[unit].max(counted[unit]))),
             None => whole(&last.with_values(counted)).map(|_| counted),
         };
-        let scaled = |count: i128| {
-            Some(rate.scale::<i64>(u64::try_from(count.unsigned_abs()).ok()?).ok()? * count.signum() as i64)
-        };
         let owed = |totals: [u64; 2], is_withdrawal| {
-            let (mut adds, mut counts) = ([0; 2], [0; 2]);
-            for unit in [0, 1] {
-                counts[unit] = scaled(totals[unit].into())?.checked_sub(scaled(stored[unit])?)?;
-                adds[unit] = (i128::from(totals[unit]) - stored[unit]).try_into().ok()?;
-            }
+            let [adds, counts] = difference(stored, totals.map(i128::from), rate)?;
             let number = latest.map_or(Some(0), |it| it.number.checked_add(1))?;
             let note = Note { adds, correction: Some(Correction { number, totals }), ..entries[like].note };
             fit(counts).then_some(Owed { like, note, counts, is_withdrawal })

@@ -12,7 +12,7 @@ use layout::Table;
 use peer::Peer;
 use tokio::time::timeout;
 
-use super::note::{self, ADDRESSES, CHECK, CHECKS, KEY, NOTE, ORDER_LENGTH};
+use super::note::{self, ADDRESSES, CHECK, CHECKS, HAS_END, IS_OPEN, IS_UNDATED, KEY, NOTE, ORDER_LENGTH};
 use super::report::ROUNDING_MICROS;
 use crate::record::Time;
 
@@ -70,6 +70,16 @@ fn quoted(name: &str) -> String {
 
 fn keys_after(key: Option<i64>) -> String {
     key.map_or(format!("{KEY} IS NOT NULL"), |key| format!("{KEY} > {key}"))
+}
+
+/// Whether a row's check has this mark.
+fn has(mark: u64) -> String {
+    format!("{CHECK} > 0 AND {CHECK} / {mark} % 2 = 1")
+}
+
+/// How many of a flow's rows have an [`End`](super::End).
+fn ends() -> String {
+    format!("count(*) FILTER (WHERE {})", has(HAS_END))
 }
 
 /// It holds for every row if there is no such time.
@@ -136,6 +146,21 @@ impl<'a> Books<'a> {
         self.in_the_background().numbers([hour, "count(*)", &sum, &least], &rest).await
     }
 
+    /// For the reports of running flows that have no notes, the latest time of each pair of `ports`, with that pair. The latest
+    /// come first, and what is not known is `None`.
+    pub async fn unnoted(&self, ports: [Option<&str>; 2]) -> Result<Vec<[Option<i64>; 3]>, Trouble> {
+        let schema = self.table.schema.arrow();
+        let is_number =
+            |name: &&str| schema.field_with_name(name).is_ok_and(|it| it.data_type().is_integer());
+        let (ports, unknown) = (ports.map(|name| name.filter(is_number)), "CAST(NULL AS BIGINT)");
+        let by = Vec::from_iter(ports.into_iter().flatten().chain(["reported_as"])).join(", ");
+        let rest = format!(
+            "{NOTE} IS NULL AND reported_as IN ('total', 'update') GROUP BY {by} ORDER BY 1 DESC LIMIT {PAGE}"
+        );
+        let [source, destination] = ports.map(|name| name.unwrap_or(unknown));
+        self.numbers([if self.has_time { "max(ts)" } else { unknown }, source, destination], &rest).await
+    }
+
     /// A page of the keys of [giants](CHECKS), of all times.
     pub async fn giants(&self, after: Option<i64>) -> Result<Vec<i64>, Trouble> {
         let rest =
@@ -144,8 +169,8 @@ impl<'a> Books<'a> {
         Ok(found.into_iter().filter_map(|[key]| key).collect())
     }
 
-    /// A page of the keys of flows that have rows in this period, that have ended and may hide a wrap, and that the period
-    /// alone does not show to be settled. Each comes with a time before which it has no row. With `giants`, only those
+    /// A page of the keys of flows that have rows in this period, that have ended and may hide a wrap or another
+    /// end, and that the period alone does not show to be settled. Each comes with a time before which it has no row. With `giants`, only those
     /// are looked at, however their last records look.
     pub async fn ended(
         &self,
@@ -155,23 +180,28 @@ impl<'a> Books<'a> {
     ) -> Result<Vec<(i64, Option<i64>)>, Trouble> {
         let (from, to) = period.unzip();
         let (within, later) = (compare("ts", ">=", from.map(|it| it - SLACK)), to.map(|it| it + SLACK));
-        let (mut ends_later, mut is_older) = (format!("{CHECK} < 0"), period.is_some().to_string());
-        let mut start = "CAST(NULL AS BIGINT)";
+        let (mut ends_later, mut is_older) =
+            (format!("({CHECK} < 0 OR {CHECK} >= {CHECKS})"), period.is_some().to_string());
+        let mut start = "CAST(NULL AS BIGINT)".into();
         if self.has_start {
-            start = "CASE WHEN count(started) = count(*) THEN min(started) END";
-            ends_later += &format!(" AND (started IS NULL OR {})", compare("started", "<", later));
-            is_older = format!("count(started) < count(*) OR {}", compare("min(started)", "<", from));
+            let is_dated = format!("count(started) = count(*) AND max({CHECK}) < {IS_UNDATED}");
+            start = format!("CASE WHEN {is_dated} THEN min(started) END");
+            let began = compare("started", "<", later);
+            ends_later += &format!(" AND (started IS NULL OR {CHECK} >= {IS_UNDATED} OR {began})");
+            is_older = format!("NOT ({is_dated}) OR {}", compare("min(started)", "<", from));
         }
         let (before, next) = (compare("ts", "<", later), keys_after(after));
         let (among, is_open) = match giants {
             Some(keys) => (self.of_flows(keys, None), "TRUE".into()),
-            None => ("TRUE".into(), format!("min({CHECK}) < 0")),
+            None => ("TRUE".into(), format!("count(*) FILTER (WHERE {CHECK} < 0 OR {}) > 0", has(IS_OPEN))),
         };
+        let ends = ends();
         let rest = format!(
             "{next} AND {among} AND {within} AND ({before} OR {ends_later}) GROUP BY 1 \
-             HAVING {is_open} AND (sum({CHECK}) % {CHECKS} <> 0 OR {is_older}) ORDER BY 1 LIMIT {PAGE}"
+             HAVING {is_open} AND (sum({CHECK}) % {CHECKS} <> 0 OR {is_older}) OR {ends} > 1 OR {ends} = 1 AND ({is_older}) \
+             ORDER BY 1 LIMIT {PAGE}"
         );
-        let found = self.numbers([KEY, start], &rest).await?;
+        let found = self.numbers([KEY, &start], &rest).await?;
         Ok(found.into_iter().filter_map(|[key, start]| Some((key?, start.map(|it| it - SLACK)))).collect())
     }
 
@@ -180,9 +210,10 @@ impl<'a> Books<'a> {
         format!("{KEY} IN ({keys}) AND {}", compare("ts", ">=", since.filter(|_| self.has_time)))
     }
 
-    /// Those with other reports than their last records have taken into account.
+    /// Those with other reports than their last records have taken into account, or with several ends.
     pub async fn unsettled(&self, keys: &[i64], since: Option<i64>) -> Result<Vec<i64>, Trouble> {
-        let rest = format!("{} GROUP BY 1 HAVING sum({CHECK}) % {CHECKS} <> 0", self.of_flows(keys, since));
+        let (flows, ends) = (self.of_flows(keys, since), ends());
+        let rest = format!("{flows} GROUP BY 1 HAVING sum({CHECK}) % {CHECKS} <> 0 OR {ends} > 1");
         Ok(self.numbers([KEY], &rest).await?.into_iter().filter_map(|[key]| key).collect())
     }
 

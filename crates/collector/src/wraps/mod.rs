@@ -6,6 +6,7 @@
 //!
 //! The last record's row counts what this listener can prove. Each row also has a `note` of its report, and a `sweep` finds the
 //! flows of which the table has other reports than that. An `audit` of their notes says what they are owed, and `settle` appends it.
+//! A flow that falls idle and goes on has several last records. Their notes meet in the same way, whatever their width: see `repeats`.
 //!
 //! There is no I/O here, and the time is an argument: `file` does the saving.
 
@@ -13,12 +14,14 @@ mod audit;
 mod books;
 mod file;
 pub mod note;
+mod repeats;
 mod report;
 mod settle;
 mod sweep;
 #[cfg(test)]
 mod tests;
 mod track;
+mod unnoted;
 
 use std::collections::BTreeMap;
 
@@ -26,9 +29,11 @@ use serde::{Deserialize, Serialize};
 
 pub use self::file::SavedWraps;
 use self::note::CHECKS;
+pub use self::repeats::{End, Part};
 pub use self::report::{Report, Total};
 pub use self::sweep::{settle_overtaken, sweep};
 use self::track::{Ending, MOST_REPORTS, Track};
+pub use self::unnoted::Unnoted;
 use crate::count::Meaning;
 use crate::counters::{Counters, Loss};
 use crate::rate::Rate;
@@ -52,7 +57,7 @@ pub struct Identity {
     pub is_unique: bool,
 }
 
-/// A record with a narrow total, or with a firewall's narrow update. [`Wraps::correct`] fills in the private fields.
+/// A record with a narrow total, a firewall's narrow update, or an [`End`]. [`Wraps::correct`] fills in the private fields.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Sighting {
     identity: Identity,
@@ -68,14 +73,39 @@ pub struct Sighting {
     is_open: bool,
     /// What that counts, before it is multiplied.
     counted: [u64; 2],
-    /// Whether it is a report that changes the count of a flow which has ended.
-    is_overtaken: bool,
+    turn: Turn,
+}
+
+/// What a record is to the others of its flow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+enum Turn {
+    #[default]
+    Plain,
+    /// A report that changes the count of a flow which has ended.
+    Overtaken,
+    Ends(End),
 }
 
 impl Sighting {
     pub fn new(identity: Identity, name: u64, report: Report, meaning: Meaning, rate: Option<Rate>) -> Self {
-        let (check, is_open, counted, is_overtaken) = Default::default();
-        Self { identity, name, report, meaning, rate, check, is_open, counted, is_overtaken }
+        let (check, is_open, counted, turn) = Default::default();
+        Self { identity, name, report, meaning, rate, check, is_open, counted, turn }
+    }
+
+    /// For a last record whose row leaves out these `earlier` totals, if any.
+    pub fn ending(self, end: End, earlier: [u64; 2]) -> Self {
+        if self.meaning != Meaning::Final {
+            return self;
+        }
+        let counted = [0, 1].map(|unit| self.report.values()[unit].saturating_sub(earlier[unit]));
+        Self { turn: Turn::Ends(end), counted, ..self }
+    }
+
+    fn end(&self) -> Option<End> {
+        match self.turn {
+            Turn::Ends(end) => Some(end),
+            Turn::Plain | Turn::Overtaken => None,
+        }
     }
 }
 
@@ -127,7 +157,8 @@ fn leave_out_narrow_totals(flow: &mut Flow, report: &Report) {
 impl Wraps {
     /// Corrects the counts of a flow that was sighted `now`. Returns how many running flows were forgotten to make room.
     pub fn correct(&mut self, flow: &mut Flow, now: i64, random: u64) -> usize {
-        let Some(mut sighting) = flow.sighting.take() else { return 0 };
+        let is_whole = |it: &mut Box<Sighting>| it.end().is_none_or(|end| end.part == Part::Whole);
+        let Some(mut sighting) = flow.sighting.take_if(is_whole) else { return 0 };
         if sighting.meaning != Meaning::Final {
             sighting.check = random % CHECKS;
             self.hear(&mut sighting, now);
@@ -186,7 +217,9 @@ impl Wraps {
         match track.ending.take() {
             Some(mut ending) => {
                 let whole = self.whole(identity, &track, &ending.last);
-                sighting.is_overtaken = std::mem::replace(&mut ending.whole, whole) != whole;
+                if std::mem::replace(&mut ending.whole, whole) != whole {
+                    sighting.turn = Turn::Overtaken;
+                }
                 track.ending = Some(ending);
             }
             None if is_new => self.note(Change::Heard { identity, report, is_update, check, at: now }),

@@ -1,4 +1,4 @@
-//! What a row with a narrow total says of its report, in three columns of its own. So the report is as durable as the row.
+//! What a row with a narrow or a final total says of its report, in three columns of its own. So the report is as durable as the row.
 //!
 //! The columns have no address, nor a hash of one that the table stores. So they complete no record on any disk.
 
@@ -8,27 +8,34 @@ use arrow::array::{ArrayRef, Int64Array, StringArray};
 use arrow::datatypes::{DataType, Schema};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD as BASE64;
-use format::Kind;
+use format::{Kind, Undecodable};
 use layout::TableId;
 pub use peer::{WRAP_CHECK as CHECK, WRAP_KEY as KEY, WRAP_NOTE as NOTE};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::report::{ROUNDING_MICROS, Report};
-use super::{Identity, Sighting};
+use super::{End, Identity, Sighting};
 use crate::additions::Additions;
 use crate::count::Meaning;
 use crate::own_host::OwnHost;
 use crate::rate::Rate;
 use crate::record::Record;
 
-pub const KIND: Kind<Note> = Kind::first("wrap-note", 1);
+pub const KIND: Kind<Note> = Kind { name: "wrap-note", version: 2, upgrade };
 pub const COUNTS: [&str; 2] = ["bytes", "packets"];
 pub const ADDRESSES: [&str; 2] = ["src_ip", "dst_ip"];
 /// A running report's check is a random number below this. A last record's cancels those of the reports that it has taken
-/// into account, and is negative if the flow may hide a wrap. So a flow is settled if its checks add up to a multiple of this.
+/// into account, and has its marks in the bits above. So a flow has all its wraps if its checks add up to a multiple of this.
 /// A report's is below `-CHECKS` if the flow is a *giant*, whose last record may look small because its packets have wrapped.
 pub const CHECKS: u64 = 1 << 48;
+/// The mark of a last record that has an [`End`].
+pub const HAS_END: u64 = CHECKS;
+/// The mark of one whose flow may hide a wrap. In a note of version 1, a negative check says so.
+pub const IS_OPEN: u64 = 2 * CHECKS;
+/// The mark of one whose row has the operator's own values for its times.
+pub const IS_UNDATED: u64 = 4 * CHECKS;
+const TIMES: [&str; 2] = ["ts", "started"];
 /// So many characters of a note sort the rows into the order in which they are to be read.
 pub const ORDER_LENGTH: usize = 16;
 
@@ -47,6 +54,14 @@ pub struct Note {
     pub adds: [i64; 2],
     /// If the row is no record's own.
     pub correction: Option<Correction>,
+    pub end: Option<End>,
+}
+
+fn upgrade(version: u32, payload: &[u8]) -> Result<Note, Undecodable> {
+    match version {
+        1 => format::decode(&format::encode_after(payload.into(), &None::<End>)),
+        other => Err(Undecodable::Version(other)),
+    }
 }
 
 /// The greatest of a flow's says what it is to count, so one that a client has stored a second time can be taken back.
@@ -96,12 +111,16 @@ pub fn column(
         Some((record, sighting, has_counts && !flow.is_counted_in_part))
     });
     let key = |(record, sighting, _)| key_of(record, sighting, own_host);
+    let is_undated = !TIMES.into_iter().all(is_own);
     let check = |(_, sighting, counts): (_, &Sighting, bool)| {
-        let mark = match sighting.meaning {
-            Meaning::Final => i64::from(sighting.is_open && counts),
-            meaning => 2 * i64::from(sighting.report.may_end_with_few_packets(meaning == Meaning::Update)),
-        };
-        sighting.check.cast_signed() - mark * CHECKS.cast_signed()
+        if sighting.meaning != Meaning::Final {
+            let is_giant = sighting.report.may_end_with_few_packets(sighting.meaning == Meaning::Update);
+            return sighting.check.cast_signed() - 2 * i64::from(is_giant) * CHECKS.cast_signed();
+        }
+        let marks =
+            [(HAS_END, sighting.end().is_some()), (IS_OPEN, sighting.is_open), (IS_UNDATED, is_undated)];
+        let marks = marks.into_iter().filter_map(|(mark, holds)| (holds && counts).then_some(mark));
+        (sighting.check + marks.sum::<u64>()).cast_signed()
     };
     let note = |(record, sighting, counts): (&Record, _, bool)| {
         let addresses = (!has_addresses).then(|| ADDRESSES.map(|name| record.text(name, own_host)));
@@ -129,7 +148,17 @@ impl Note {
         } = sighting;
         let counted_in = table.zip(rate).filter(|_| meaning == Meaning::Final);
         let adds = counted.map(|count| counted_in.map_or(0, |_| count.cast_signed()));
-        Self { variant, is_unique, addresses, meaning, report, counted_in, adds, correction: None }
+        Self {
+            variant,
+            is_unique,
+            addresses,
+            meaning,
+            report,
+            counted_in,
+            adds,
+            correction: None,
+            end: sighting.end(),
+        }
     }
 
     /// Some bits of the `key` keep many flows from having one text, which would become a label.

@@ -208,7 +208,7 @@ fn column_of(field: &Field, page: &RecordBatch, owed: &[(&Line, Owed)]) -> Resul
         ("packets", _) if field.is_nullable() => count(1),
         ("bytes", _) => numbers(&|it| Some(it.counts[0])),
         ("packets", _) => numbers(&|it| Some(it.counts[1])),
-        ("reported_as", _) => texts(&|_, it| if it.is_withdrawal { "withdrawn" } else { "wraps" }.into()),
+        ("reported_as", _) => texts(&|_, it| if it.takes_back() { "withdrawn" } else { "wraps" }.into()),
         _ if name == CHECK || !field.is_nullable() => numbers(&|_| Some(0)),
         _ => new_null_array(ty, owed.len()),
     };

@@ -11,6 +11,7 @@ use peer::Peer;
 use prometheus_client::metrics::counter::Counter;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::Turn;
 use super::books::{Books, HOUR, PAGE, SLACK, Trouble};
 use super::note::{self, CHECKS};
 use crate::counters::{Counters, Loss, Seldom};
@@ -133,7 +134,7 @@ async fn settle_period(
 /// at once.
 pub async fn settle_overtaken(batch: &[Record], peer: &Peer, table: &str, counters: &Counters) {
     let sighted = batch.iter().filter_map(|record| Some((record, record.flow()?.sighting.as_deref()?)));
-    let late = Vec::from_iter(sighted.filter(|(_, sighting)| sighting.is_overtaken));
+    let late = Vec::from_iter(sighted.filter(|(_, sighting)| sighting.turn == Turn::Overtaken));
     let Some(start) = late.iter().map(|(_, sighting)| sighting.report.start).min() else { return };
     let own_host = OwnHost::of(peer.net().address());
     let mut keys = Vec::from_iter(late.iter().map(|(record, it)| note::key_of(record, it, &own_host)));

@@ -97,8 +97,10 @@ impl Peer {
     /// A step may be taken again, which tells whether the peers that were unaware of it still are.
     pub async fn upgrade(&self, permit: Permit, step: UpgradeStep) -> Result<Stepped, Error> {
         let asked = self.begin_change(permit).await?;
-        if matches!(step, UpgradeStep::Activate { version, .. } if version >= format::V4) {
-            self.renew_changeovers().await?;
+        if let UpgradeStep::Activate { version, .. } = step
+            && version >= format::V4
+        {
+            self.renew_changeovers(version).await?;
         }
         let (snapshot, outcome) = self.change(asked, Command::Upgrade(step)).await?;
         let view = self.0.catalog.view_at(snapshot, None).await?;

@@ -217,7 +217,10 @@ impl Producers {
         let Some(of_table) = self.0.get_mut(&table) else { return 0 };
         let from_prefix = of_table.by_name.range(Arc::<str>::from(prefix)..);
         let with_prefix = from_prefix.take_while(|(name, _)| name.starts_with(prefix));
-        let is_a_mark = |name: &str| name == changeover::PRODUCER && gate.floor >= format::V4;
+        let is_a_mark = |name: &str| {
+            name == changeover::PRODUCER && gate.floor >= format::V4
+                || name == changeover::OF_NOTES && gate.floor >= format::V5
+        };
         let names: Vec<_> = with_prefix
             .filter(|(name, it)| it.snapshot <= asked && !is_a_mark(name))
             .map(|(name, _)| name.clone())

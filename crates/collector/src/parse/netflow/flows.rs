@@ -16,7 +16,7 @@ use crate::parse::packet::{self, Layer};
 use crate::parse::{Arrival, Parsed};
 use crate::rate::Rate;
 use crate::record::{Content, Flow, Record, Time};
-use crate::wraps::{Report, Sighting, Total};
+use crate::wraps::{End, Part, Report, Sighting, Total};
 
 const ETHERNET: u16 = 1;
 const EGRESS: u8 = 1;
@@ -79,14 +79,13 @@ impl Reading<'_> {
         let all_counts = [tally.forward, tally.reverse].into_iter().flat_map(|way| way.counts).flatten();
         let both_ways = all_counts.fold(0, |sum: u64, count| sum.wrapping_add(count.value));
         let mut add = |mut flow: Flow, way: Way, is_reverse| {
-            let sequel = self
-                .report(&flow, way.counts, both_ways, is_reverse)
-                .map_or(Sequel::None, |it| sequels.note(&it));
+            let report = self.report(&flow, way.counts, both_ways, is_reverse);
+            let sequel = report.as_ref().map_or(Sequel::None, |it| sequels.note(it));
             rows.extend((sequel == Sequel::ReplacesARunningFlow).then_some(Err(Loss::NoEnd)));
             if !tally.tells_of_its_end && way.counts.iter().flatten().any(awaits_its_end) {
                 flow.loss = Some(Loss::NoEnd);
             }
-            rows.push(self.row(flow, way, is_reverse, sequel));
+            rows.push(self.row(flow, way, is_reverse, report.as_ref(), sequel));
         };
         if way_back.is_none() || tally.forward.counts.iter().any(Option::is_some) {
             flow.is_undeclared = tally.needs_a_declaration;
@@ -170,6 +169,7 @@ impl Reading<'_> {
         Some(sequels::Report {
             ends,
             flow: xxh3_64(written),
+            variant,
             start,
             counts,
             both_ways,
@@ -177,10 +177,18 @@ impl Reading<'_> {
         })
     }
 
-    /// `None` unless a count may wrap, or is part of one that may.
-    fn sighting(&self, flow: &Flow, counts: Counts, is_reverse: bool, end: Time) -> Option<Box<Sighting>> {
+    /// `None` unless a count may wrap, is part of one that may, or is a final total that `may_recur`.
+    fn sighting(
+        &self,
+        flow: &Flow,
+        counts: Counts,
+        is_reverse: bool,
+        end: Time,
+        may_recur: bool,
+    ) -> Option<Sighting> {
         let is_narrow = |count: &Count| count.bits < 64 && count.meaning != Meaning::Idle;
-        let meaning = counts.into_iter().flatten().find(is_narrow)?.meaning;
+        let narrow = counts.into_iter().flatten().find(is_narrow).map(|count| count.meaning);
+        let meaning = narrow.or(may_recur.then_some(Meaning::Final))?;
         let [bytes, packets] = counts.map(|count| {
             count
                 .filter(|count| count.meaning == meaning)
@@ -200,21 +208,44 @@ impl Reading<'_> {
         }
         let (identity, name) =
             identity::of(fields, times, flow, (self.arrival.sender.ip(), self.domain), is_reverse);
-        Some(Box::new(Sighting::new(identity, name, report, meaning, self.rate)))
+        Some(Sighting::new(identity, name, report, meaning, self.rate))
     }
 
-    fn row(&self, mut flow: Flow, way: Way, is_reverse: bool, sequel: Sequel) -> Parsed {
+    fn row(
+        &self,
+        mut flow: Flow,
+        way: Way,
+        is_reverse: bool,
+        report: Option<&sequels::Report>,
+        sequel: Sequel,
+    ) -> Parsed {
         let [bytes, packets] = way.outgoing.map(|count| count.map(Count::stored).transpose());
         (flow.reported_out_bytes, flow.reported_out_packets) = (bytes?, packets?);
         flow.set_counts(way.counts, self.rate)?;
         let time = Time::from_micros(self.times.end).ok_or(Loss::Malformed)?;
-        match sequel {
-            Sequel::GoesOn(counted) => flow.count_only_beyond(counted, self.rate)?,
-            Sequel::Unclear => flow.leave_out_counts(Loss::EndedTwice),
-            Sequel::None | Sequel::ReplacesARunningFlow => {
-                flow.sighting = self.sighting(&flow, way.counts, is_reverse, time);
+        let report = report.filter(|_| flow.has_a_final_total());
+        let sighting = self.sighting(&flow, way.counts, is_reverse, time, report.is_some());
+        let counting = |part, earlier| {
+            let Some(&sequels::Report { variant, both_ways, has_fallen_idle, .. }) = report else {
+                return sighting;
+            };
+            Some(
+                sighting?
+                    .ending(End { variant, both_ways: both_ways as u16, has_fallen_idle, part }, earlier),
+            )
+        };
+        flow.sighting = match sequel {
+            Sequel::GoesOn(counted) => {
+                flow.count_only_beyond(counted, self.rate)?;
+                counting(Part::Rest, counted)
             }
+            Sequel::Unclear => {
+                flow.leave_out_counts(Loss::EndedTwice);
+                None
+            }
+            Sequel::None | Sequel::ReplacesARunningFlow => counting(Part::Whole, [0; 2]),
         }
+        .map(Box::new);
         if flow.has_a_final_total() {
             flow.began = Began::of(self.times.age(), self.arrival.elapsed);
         }

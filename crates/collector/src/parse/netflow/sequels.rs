@@ -3,6 +3,7 @@
 //! A total counts from its flow's start. So a flow that fell idle and is reported again with that start has been counted in
 //! part. And a running flow that is followed by one with a later start has gone without the record in which it would count.
 //! Only what this listener has heard is used, so a report that is lost or forgotten never takes a count away.
+//! What it has not heard is left to `wraps::repeats`.
 
 use std::collections::BTreeMap;
 
@@ -17,6 +18,8 @@ pub struct Report {
     pub ends: u128,
     /// A hash of the start as it was written, which is the same in every report.
     pub flow: u64,
+    /// The part of `ends` that is a hash of the fields which may change within a flow.
+    pub variant: u32,
     pub start: i64,
     pub counts: Counts,
     /// The sum of all the record's counts, also of the other way.
@@ -52,7 +55,7 @@ pub struct Sequels {
 
 impl Sequels {
     pub fn note(&mut self, report: &Report) -> Sequel {
-        let Report { ends, flow, start, counts, both_ways, has_fallen_idle } = *report;
+        let Report { ends, flow, start, counts, both_ways, has_fallen_idle, .. } = *report;
         let counts =
             counts.map(|count| count.filter(|it| matches!(it.meaning, Meaning::Total | Meaning::Final)));
         let totals = counts.map(|count| count.map_or(0, |it| it.value));

@@ -7,11 +7,14 @@ use proptest::prelude::*;
 use proptest::test_runner::{Config, RngAlgorithm, TestError, TestRng, TestRunner};
 
 use super::*;
+use crate::spool::Opened;
 use crate::spool::route::{Append, Claim, Fate, Found, Route, Search};
 
 const PATIENCE: Duration = Duration::from_millis(1500);
 /// The usual series are below it.
 const FIRST_DRAWN: u64 = 1000;
+/// In a file, in the place of a record.
+const DAMAGED: u32 = 0;
 
 #[derive(Clone, Default)]
 struct Disk {
@@ -51,7 +54,7 @@ enum Step {
     /// In order, if all is committed.
     Stop,
     CopyDisk,
-    /// Each pair of bits is for a file, which the copy has whole, has without its last record, or lacks.
+    /// Each pair of bits is for a file, which the copy has whole, has with a damaged record, has without its last one, or lacks.
     CopyPart(u16),
     /// With a crash. The disk that goes becomes a copy, and the first copy is an empty disk.
     PutBack(usize),
@@ -107,6 +110,8 @@ struct Run {
     claim: Option<(Attempt, Route)>,
     route: Option<Route>,
     sent: Option<(Attempt, Route)>,
+    /// Whether that has the end of its batch.
+    is_last_sent: bool,
     inherited: BTreeSet<Name>,
     /// With the series and the run that it is for.
     taken_over: Option<((u64, usize), Route)>,
@@ -206,7 +211,7 @@ impl World {
     fn is_committed(&mut self, attempt: Name) -> bool {
         loop {
             match Fate::of(attempt, self.note(attempt.series)) {
-                Fate::Committed => return true,
+                Fate::Committed | Fate::Unknown => return true,
                 Fate::Never => return false,
                 Fate::MustEnd(append) => _ = self.race(append),
             }
@@ -219,8 +224,10 @@ impl World {
         if stored >= records.len() || stored > 0 && self.planted == Planted::TakesAPartForAll {
             return None;
         }
-        let (append, then) = route.append(first, records.len() as u64);
-        let attempt = (append, records[stored..].to_vec(), 0);
+        let all = records.len() as u64;
+        let reach = if self.planted == Planted::OverrunsAGap { all } else { route.reach(first, all) };
+        let (append, then) = route.append(first, reach);
+        let attempt = (append, records[stored..reach as usize].to_vec(), 0);
         self.attempts.push(attempt.clone());
         self.counts.insert((self.run.process, append.name), attempt.1.clone());
         Some((attempt, then))
@@ -254,7 +261,9 @@ impl World {
                     self.run.route = None;
                 } else if is_answered {
                     self.run.route = Some(then);
-                    self.committed();
+                    if self.run.is_last_sent {
+                        self.committed();
+                    }
                 }
             }
             Step::Straggler(which) if !self.attempts.is_empty() => {
@@ -266,7 +275,7 @@ impl World {
                 let is_committed = self.commit(&attempt);
                 self.run.taken_over =
                     self.run.taken_over.take().filter(|_| is_committed).map(|it| (it.0, then));
-                if is_committed {
+                if is_committed && self.ends_its_file(&attempt) {
                     self.remove_inherited();
                 }
             }
@@ -281,6 +290,9 @@ impl World {
                 copy.files.retain(|_, file| {
                     flaws = flaws.rotate_right(2);
                     file.truncate(file.len().saturating_sub(usize::from(flaws & 3 == 2)));
+                    if let Some(record) = file.iter_mut().rev().nth(1).filter(|_| flaws & 3 == 1) {
+                        *record = DAMAGED;
+                    }
                     flaws & 3 != 3
                 });
                 self.copies.push(copy);
@@ -356,6 +368,8 @@ impl World {
         let known = self.run.route.take().filter(|route| self.leads_to(route, name));
         self.run.route = known.or_else(|| self.take_over(name, all.len()));
         self.run.sent = self.run.route.clone().and_then(|route| self.attempt(&route, name, &all));
+        self.run.is_last_sent =
+            self.run.sent.as_ref().is_some_and(|(attempt, _)| attempt.1.last() == all.last());
         if self.run.sent.is_none() {
             self.committed();
         }
@@ -368,17 +382,30 @@ impl World {
 
     fn send_inherited(&mut self) {
         let Some(&name) = self.run.inherited.first() else { return };
-        let series = if self.planted == Planted::RenamesInherited { self.draw() } else { name.series };
+        let own = if self.planted == Planted::RenamesInherited { self.run.process } else { 0 };
+        let series = name.series + (own << 32);
         let (first, file) = (Name { series, ..name }, self.disk.files[&name].clone());
         let run = (series, name.run());
-        let known = self.run.taken_over.take().filter(|it| it.0 == run).map(|it| it.1);
-        let route =
-            known.filter(|route| self.leads_to(route, first)).or_else(|| self.take_over(first, file.len()));
-        self.run.sent_inherited = route.as_ref().and_then(|route| self.attempt(route, first, &file));
-        self.run.taken_over = route.map(|route| (run, route));
-        if self.run.sent_inherited.is_none() {
-            self.remove_inherited();
+        let sound = (0..).zip(&file).filter(|it| *it.1 != DAMAGED);
+        let chunks = sound.map(|(before, _)| Opened { before, records: 1, content: Vec::new() }).collect();
+        self.run.sent_inherited = None;
+        for (part, span, _) in Opened::parts(first, chunks) {
+            let records = &file[(part.sequence - first.sequence) as usize..][..span as usize];
+            let known = self.run.taken_over.take().filter(|it| it.0 == run).map(|it| it.1);
+            let route = known
+                .filter(|route| self.leads_to(route, part))
+                .or_else(|| self.take_over(part, records.len()));
+            self.run.sent_inherited = route.as_ref().and_then(|route| self.attempt(route, part, records));
+            self.run.taken_over = route.map(|route| (run, route));
+            if self.run.sent_inherited.is_some() {
+                return;
+            }
         }
+        self.remove_inherited();
+    }
+
+    fn ends_its_file(&self, (_, rows, _): &Attempt) -> bool {
+        self.run.inherited.first().is_some_and(|name| self.disk.files[name].last() == rows.last())
     }
 
     fn remove_inherited(&mut self) {

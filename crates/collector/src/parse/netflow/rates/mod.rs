@@ -140,11 +140,15 @@ impl<'a> Rates<'a> {
         let Some(selectors) = selectors.filter(|_| named.unwrap_or(0) == 0) else {
             return self.of_sampler(named, flow, template);
         };
-        // A selector that only filters has no rate.
-        let samples = |&&id: &&u64| self.candidates.iter().any(|it| it.sampler.scope.id == Some(id));
-        let rates = selectors.iter().filter(samples).map(|&id| self.of_sampler(Some(id), flow, template));
-        let of_no_selector = || self.of_sampler(selectors.first().copied(), flow, template);
-        rates.reduce(|first, second| first?.then(second?)).unwrap_or_else(of_no_selector)
+        let is_announced = |&id: &u64| self.candidates.iter().any(|it| it.sampler.scope.id == Some(id));
+        let others = || selectors.iter().filter(|&&id| !self.sequences.iter().any(|it| it.has_filter(id)));
+        if !others().any(is_announced) {
+            return self.of_sampler(others().chain(selectors).next().copied(), flow, template);
+        }
+        // One that is not announced may sample too.
+        let rates =
+            others().map(|id| self.of_sampler(Some(*id), flow, template).filter(|_| is_announced(id)));
+        rates.reduce(|first, second| first?.then(second?))?
     }
 
     fn of_sampler(&self, named: Option<u64>, flow: &Fields, template: u16) -> Option<Rate> {

@@ -96,6 +96,7 @@ impl Samplers {
 
     /// Takes the rate of a record of options, if it has one. `template` is the number of that record's own template.
     pub fn note(&mut self, options: &Fields, template: u16, context: &mut Context) {
+        self.sequences.note_filter(options, context);
         let Some(written) = forms::read(options) else { return self.sequences.note(options, context) };
         let scope = Scope {
             id: options.number(&OF_A_SAMPLER),
