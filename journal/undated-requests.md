@@ -45,5 +45,5 @@ An old detector under an old leader purges by age whatever is in the trash, and 
 - Plain drops take room until somebody purges them: disks, 16 MiB of definitions, and the room for labels. Status, two metrics and an alert show them.
 - A job that remakes its table and counts from 1 must send `table_id` or take a new producer.
 - Producers outlive their table's purge, until `forget-producers`.
-- Orders about tokens, peers and drafts, and the texts of views, were guarded against a peer's pause, and no longer are. A late order for a new draft ends the present one, whose [rows go to the trash](bugs/1805-a-late-draft-deleted-rows.md). A late revocation ends the next token of its name. A view's text [goes to the trash](texts-in-the-trash.md) too.
-- An append without a producer that waits at a paused peer can go into the next table, as one that waits anywhere else always could.
+- Orders about tokens, peers and drafts, and the texts of views, were guarded against a peer's pause. They were not in version 4, and [are again](bugs/3028-requests-at-a-paused-peer.md). A late order for a new draft ends the present one, whose [rows go to the trash](bugs/1805-a-late-draft-deleted-rows.md). A late revocation ends the next token of its name. A view's text [goes to the trash](texts-in-the-trash.md) too.
+- An append without a producer that waits at a paused peer could go into the next table in version 4, as one that waits anywhere else still can.

@@ -1,9 +1,23 @@
-# 3028. Requests that waited at a paused peer undo later ones
+# 3028. Requests that waited at a paused peer undid later ones
 
-**Open.** An independent review sent undated requests to a paused peer, kept the connection open, made later changes elsewhere, and let the peer go on. An append entered the next table of its name, a view got its older text, and a revocation ended the later token. No row is destroyed, and the view's text is in the trash.
+**Fixed.** An independent review sent undated requests to a paused peer, kept the connection open, made later changes elsewhere, and let the peer go on. An append entered the next table of its name, a view got its older text, and a revocation ended the later token.
 
-**Cause.** Commit c0e334d6 removed the peer's watch for its own pauses, which refused sound requests and let through those that were held up anywhere else.
+**Cause.** A request was dated when the peer read it. Commit c0e334d6 had removed the peer's watch for its own pauses, which refused sound requests.
 
-**Left to try.** The kernel knows when a socket's bytes arrived. A request that is older than the peer's last view could be dated at the view that it had then. That is a measurement where the removed watch was a guess, but it must pass through TLS and both ports. It has not been built. Dated requests are safe.
+**Fix.** Two measurements take the guess's place. The kernel says when a socket last got data (`TCP_INFO`, read below TLS), and the voters say what they had applied that long ago (`catalog::hindsight`).
+The request is born at that snapshot, and the catalog's order refuses it if its subject was dealt with since. An append by name is refused if its table got that name later.
 
-**Test.** `late/test_requests_at_a_paused_peer.py`.
+| option | why not |
+| --- | --- |
+| The peer's own view at the arrival | It lags, so a client that changes a thing twice at two peers is refused. It still serves as a bound that spares nearly every append the question |
+| Refuse whatever waited over some time | Every stall would refuse sound appends |
+| `SO_TIMESTAMP`, or times in the log | They rest on wall clocks. Here only spans are sent, and the question's own way makes the date later, never earlier |
+| Ask the kernel before the read | Data that comes between the two calls would get the date of the request before it |
+
+**Cost.** One system call for each read from a client. A change that is 0.1 s old before it is proposed takes one more round trip to the leader. Each peer and voter keeps up to some 24 KiB of dates.
+If the leader of that time is silent or has restarted, the date can be too early, and a sound request may get `overloaded`.
+
+**Limits.** A request that was held up before it reached the machine is [1009](1009-late-purges.md) and [1057](1057-late-requests-store-rows-twice.md). That includes one whose TLS handshake waited for the peer, and one at a suspended virtual machine.
+On the PostgreSQL port, statements that follow a change in the same message are dated after that change, or they would be refused for their own predecessor.
+
+**Tests.** `late/test_requests_at_a_paused_peer.py`, `consensus::timeline`, and the promise check's `late-changes` and `late-orders`, which are as strict as at 80fad5c5 again.

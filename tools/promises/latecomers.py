@@ -177,7 +177,7 @@ def take_back(n, table, before, what):
 def race_changes(n, way, races, with_ticket, meanwhile=lambda: None):
     """What is seen once the later changes are answered, and a row of ten days ago is sent, must still be seen when the first has come.
 
-    One that has no ticket, and that its peer has not given up, may be obeyed. Then the row must come back after the trash's period.
+    One that has no ticket, and was held up before it reached its peer, may be obeyed. Then the row must come back after the trash's period.
     """
     names = {next(NAMES): race for race in races}
     for table, race in names.items():
@@ -210,7 +210,7 @@ def race_changes(n, way, races, with_ticket, meanwhile=lambda: None):
     n.expect(judge.ERRORS, "the late changes' replies", sorted(set(replies.values()) - {"ok", "unknown_table", *undated_errors, *judge.TRANSIENT}), [])
     n.rest(4, 5)
     for table, before in seen.items():
-        if not with_ticket and not runs_out:
+        if not with_ticket and way == "on its way":
             take_back(n, table, before, f"{table}: {names[table]} ({way}), where the late one got {replies[table]}")
             continue
         now = look_at(n, table)
@@ -284,9 +284,9 @@ def late_across_recover(n):
 
 @scenario(22, "--grace-seconds", 3600)
 def late_orders(n):
-    """Orders wait at paused peers. None may forget a producer that has appended since, or bring back a token that was revoked since."""
+    """Orders wait at paused peers. None may undo what came later: an append, a revocation, a new token or the end of a drain."""
     for way in n.rounds("paused", "paused in the body", at_least=4):
-        table, (name, token) = next(NAMES), n.token("read")
+        table, (name, token), (reused, _) = next(NAMES), n.token("read"), n.token("read")
         sql(n, CREATE.format(t=table))
         path = f"/v1/tables/{table}/rows?producer=sender&sequence="
         forget = {"prefix": "sender", "as_of": n.settle(path + "1", row(1))["body"]["snapshot"]}
@@ -294,11 +294,18 @@ def late_orders(n):
         peers, sent = hinder(n, way)
         held = [Held(n, peer, f"/v1/tables/{table}/producers/forget", forget, sent) for peer in peers]
         held += [Held(n, peer, "/v1/tokens", {"name": name, "role": "read"}, sent) for peer in peers]
+        kept, = n.some(1, but=peers)
+        held += [Held(n, peer, "/v1/tokens/revoke", {"name": reused}, sent) for peer in peers]
+        if sent == "all":  # a drain has no body to wait for
+            held.append(Held(n, peers[0], f"/v1/peers/{kept}/drain", {}, sent))
         reader = Client(n.run, name, token=token)
         read = partial(n.settle, "/v1/sql", {"sql": "SELECT 1"}, client=reader)
         n.expect(judge.REVOKED, "a token before its revocation", outcome(read(peer=n.some(1, but=peers)[0])), "ok")
         after_sending(n, way, peers)
         n.settle("/v1/tokens/revoke", {"name": name})
+        n.settle("/v1/tokens/revoke", {"name": reused})
+        later = field(n.settle("/v1/tokens", {"name": reused, "role": "read"}), "body", "token")
+        n.settle(f"/v1/peers/{kept}/undrain", {})
         n.settle(f"/v1/tables/{table}/producers/forget", {"prefix": "sender"})
         first = n.settle(path + "2", second := row(2))["body"]
         n.mend()
@@ -308,3 +315,6 @@ def late_orders(n):
         n.expect(judge.RETRIES, f"a retry {told}", [n.settle(path + "2", second)["body"], totals(n, table)], [first, [[2, 3]]])
         for peer in [*peers, *n.some(2, but=peers)]:
             n.expect(judge.REVOKED, f"a revoked token at p{peer} {told}", outcome(read(peer=peer)), "unauthorized")
+        if later:
+            n.expect(judge.REVOKED, f"the next token of a name {told}", outcome(read(client=Client(n.run, reused, token=later))), "ok")
+        n.expect(judge.DRAIN, f"the draining peers {told}", n.settle("/v1/status", None)["body"]["peers"]["draining"], [])

@@ -154,6 +154,7 @@ impl Catalog {
         link.spawn(whereabouts::note_own(link.clone(), gate.clone()));
         whereabouts::serve(&link, views.clone());
         crate::texts::serve(&link, seat.clone());
+        crate::hindsight::serve(&link, seat.clone());
         recovery.start();
         Ok(Catalog(Arc::new(Parts {
             link,
@@ -458,6 +459,16 @@ impl Catalog {
     /// The leader as this peer last knew it.
     pub fn leader(&self) -> Option<PeerId> {
         self.0.routes.leader()
+    }
+
+    /// What this peer's view had at that time, or a little before.
+    pub fn heard_of_at(&self, then: tokio::time::Instant) -> Snapshot {
+        self.0.views.timeline.before(then.elapsed())
+    }
+
+    /// The latest snapshot at that time, as far as the voters that answer know. It needs version 5.
+    pub async fn latest_at(&self, then: tokio::time::Instant) -> Snapshot {
+        Box::pin(crate::hindsight::latest_at(&self.0.link, then)).await
     }
 
     /// The texts in the trash, as of this snapshot or a later one. It needs version 5.

@@ -10,7 +10,7 @@
 //! - `warrant` carries an administrator's commands there, and has the leader check who may propose what.
 //! - `steward` is the leader's work, `join` is a newcomer's, and `departure` that of a peer that is told to stop.
 //! - `recovery` goes on from the best log that is left.
-//! - `texts` reads the texts in the trash from a voter.
+//! - `texts` reads the texts in the trash from a voter, and `hindsight` asks the voters what was the latest some time ago.
 //! - `stored_copy` reads the log of a stopped peer, for a restore.
 //! - `handle` puts them together.
 //!
@@ -23,6 +23,7 @@ mod error;
 mod feed;
 mod gate;
 mod handle;
+mod hindsight;
 mod join;
 mod latest;
 mod machine;

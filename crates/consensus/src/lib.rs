@@ -3,6 +3,7 @@
 //! Each part uses only those above it:
 //!
 //! - `machine` is all that the log knows of its state.
+//! - `timeline` remembers when a copy of the state reached which snapshot.
 //! - `link` carries calls within one cluster, and with them the list of voters.
 //! - `raft` is a running voter: openraft, with our storage, transport and quorum.
 //! - `marks` reads the latest entry from the voters, without the leader.
@@ -15,6 +16,7 @@ mod machine;
 pub mod marks;
 mod raft;
 mod seat;
+mod timeline;
 
 pub use link::{GAP, Link, RETRY, Roster, TimedOut};
 pub use machine::StateMachine;
@@ -29,6 +31,7 @@ pub use seat::rejoin::without_those_left_behind;
 pub use seat::restored::{Present, believed};
 pub use seat::survey::{Heard, Standing, best, surely_best};
 pub use seat::{Orders, Owner, Seat, SeatConfig};
+pub use timeline::Timeline;
 
 /// The fewest with which a log bears both 4 voters that are out and 4 bad disks: see `raft::quorum`.
 pub const VOTERS: usize = 3 * layout::log::LOSSES + 1;

@@ -8,6 +8,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::io;
+use std::os::fd::RawFd;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -20,8 +21,8 @@ use tokio::time::{Instant, Sleep, sleep};
 use tokio_util::io::InspectReader;
 use tokio_util::sync::CancellationToken;
 
-use crate::FREE_BYTES;
 use crate::pace::Pace;
+use crate::{FREE_BYTES, arrival};
 
 const MAX_CONNECTIONS: usize = 2048;
 /// While more than this many have shown no token, it is one of them that is closed.
@@ -58,6 +59,9 @@ struct Entry {
     opened: Instant,
     stage: Stage,
     since: Instant,
+    /// See [`Connection::arrival`].
+    arrival: Instant,
+    changed: Option<Instant>,
     has_token: bool,
     /// Some of an answer waits for the client to read on.
     is_blocked: bool,
@@ -93,6 +97,8 @@ impl Connections {
             opened: since,
             stage: Stage::Waiting,
             since,
+            arrival: since,
+            changed: None,
             has_token: false,
             is_blocked: false,
             buffered: 0,
@@ -229,10 +235,21 @@ impl Connection {
         self.update(|entry| entry.has_token).unwrap_or_default()
     }
 
-    /// The same stream, with what is read from it counted. This goes below TLS, which has buffers of its own.
-    pub fn count_reads<S: Stream>(&self, stream: S) -> impl Stream + use<S> {
+    /// The stream of this socket, with what is read from it counted and dated. This goes below TLS, which has buffers of its own.
+    pub fn count_reads<S: Stream>(&self, socket: RawFd, stream: S) -> impl Stream + use<S> {
         let connection = self.clone();
-        InspectReader::new(stream, move |bytes| connection.note_read(bytes.len()))
+        InspectReader::new(stream, move |bytes| connection.note_read(bytes.len(), arrival::last_on(socket)))
+    }
+
+    /// By when the request that has just been read had reached this machine, or the end of the last change if that is later.
+    pub fn arrival(&self) -> Instant {
+        let arrival = |entry: &mut Entry| entry.changed.map_or(entry.arrival, |it| it.max(entry.arrival));
+        self.update(arrival).unwrap_or_else(Instant::now)
+    }
+
+    /// A request may have changed something. Those that were sent together with it are meant to come after that.
+    pub fn note_change(&self) {
+        self.update(|entry| entry.changed = Some(Instant::now()));
     }
 
     /// The same stream, which fails if the client reads too slowly while memory is short.
@@ -245,8 +262,9 @@ impl Connection {
         self.0.all.table.lock().open.get_mut(&self.0.id).map(change)
     }
 
-    fn note_read(&self, bytes: usize) {
+    fn note_read(&self, bytes: usize, arrival: Instant) {
         let buffered = self.update(|entry| {
+            entry.arrival = arrival;
             entry.buffered += if entry.stage == Stage::Receiving { 0 } else { bytes };
             entry.buffered
         });

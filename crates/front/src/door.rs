@@ -4,6 +4,7 @@
 //! clients on this machine are served without TLS.
 
 use std::io::{self, Cursor};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -110,13 +111,14 @@ impl Door {
     }
 
     pub(crate) async fn admit_http(&self, stream: TcpStream, connection: &Connection) -> io::Result<Visitor> {
+        let socket = stream.as_raw_fd();
         let greet = async {
             let mut first = [0];
             stream.peek(&mut first).await?;
             if first == [TLS_HANDSHAKE] {
-                return self.secure(connection.count_reads(stream)).await;
+                return self.secure(connection.count_reads(socket, stream)).await;
             }
-            Ok(self.plain(is_local(&stream)?, connection.count_reads(stream)))
+            Ok(self.plain(is_local(&stream)?, connection.count_reads(socket, stream)))
         };
         timeout(GREETING, greet).await?
     }
@@ -127,6 +129,7 @@ impl Door {
         mut stream: TcpStream,
         connection: &Connection,
     ) -> io::Result<Visitor> {
+        let socket = stream.as_raw_fd();
         let greet = async {
             let mut first = [0; 8];
             stream.read_exact(&mut first).await?;
@@ -136,12 +139,12 @@ impl Door {
             }
             if first == POSTGRES_ASKS_TLS {
                 stream.write_all(b"S").await?;
-                return self.secure(connection.count_reads(stream)).await;
+                return self.secure(connection.count_reads(socket, stream)).await;
             }
             let local = is_local(&stream)?;
             let (reader, writer) = stream.into_split();
             let stream = tokio::io::join(Cursor::new(first).chain(reader), writer);
-            Ok(self.plain(local, connection.count_reads(stream)))
+            Ok(self.plain(local, connection.count_reads(socket, stream)))
         };
         timeout(GREETING, greet).await?
     }

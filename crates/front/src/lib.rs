@@ -4,6 +4,7 @@
 //! apart, so whatever it sends can end only that connection; their number and their buffers are bounded.
 //! This crate knows formats and tokens, and nothing of groups, stripes or routes.
 
+mod arrival;
 pub mod body;
 mod cells;
 mod connections;

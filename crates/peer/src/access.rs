@@ -58,6 +58,8 @@ pub struct Permit {
     pub(crate) token: Fingerprint,
     role: Role,
     secret: Secret,
+    /// See [`crate::arrival`].
+    pub(crate) arrived_by: Option<tokio::time::Instant>,
 }
 
 impl Permit {
@@ -77,7 +79,7 @@ impl Permit {
 /// By whom, and as of when, a change of the catalog was asked for.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Asked {
-    /// The latest snapshot, as the voters told it after the request had arrived, or the earlier one that the request names.
+    /// The latest snapshot when the request arrived, or the earlier one that the request names.
     pub at: Snapshot,
     pub secret: Secret,
 }
@@ -158,19 +160,24 @@ impl Peer {
 
     fn permit_by(&self, access: &Access, token: Fingerprint, secret: Secret) -> Result<Permit, Error> {
         let role = access.role(token, self.0.config.root_token);
-        Ok(Permit { token, role: role.ok_or(Error::Unauthorized)?, secret })
+        Ok(Permit { token, role: role.ok_or(Error::Unauthorized)?, secret, arrived_by: None })
     }
 
     /// Succeeds for one who is an administrator in a view that has every revocation answered so far.
     pub async fn administer(&self, permit: Permit) -> Result<(), Error> {
-        self.begin_change(permit).await.map(drop)
+        self.latest_for_administrator(permit).await.map(drop)
     }
 
     /// Like [`Self::administer`], and gives what [`Self::change`] needs.
     pub(crate) async fn begin_change(&self, permit: Permit) -> Result<Asked, Error> {
+        let latest = self.latest_for_administrator(permit).await?;
+        Ok(permit.asked_at(self.date_of(permit, latest).await))
+    }
+
+    pub(crate) async fn latest_for_administrator(&self, permit: Permit) -> Result<Snapshot, Error> {
         permit.require(Role::Admin)?;
         let latest = self.catch_up().await?;
-        self.confirm(permit).map(|()| permit.asked_at(latest))
+        self.confirm(permit).map(|()| latest)
     }
 
     /// Checks the token again, in a view that has every revocation answered so far.

@@ -4,6 +4,7 @@
 mod access;
 mod alter;
 mod append;
+mod arrival;
 mod changeover;
 mod companion;
 mod config;

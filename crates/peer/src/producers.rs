@@ -73,7 +73,7 @@ impl Peer {
         prefix: String,
         as_of: Option<u64>,
     ) -> Result<u64, Error> {
-        let latest = self.begin_change(permit).await?.at;
+        let latest = self.latest_for_administrator(permit).await?;
         let view = self.0.catalog.view();
         let (is_for_all, table) = (table.is_none(), table.unwrap_or_default());
         let command = match view.table(table) {

@@ -281,7 +281,11 @@ impl Peer {
         if let Some(date) = date.filter(|&date| date > latest) {
             return Err(Error::UnknownSnapshot { asked: date.0, latest: latest.0 });
         }
-        let asked = permit.asked_at(date.map_or(told_first, |date| date.min(told_first)));
+        let asked = permit.asked_at(match date {
+            Some(date) => date.min(told_first),
+            None if may_change && !statement.only_reads() => self.date_of(permit, told_first).await,
+            None => told_first,
+        });
         if may_change && date.is_none() {
             Box::pin(self.make_harmless(&mut statement, asked, &view, latest)).await?;
         }

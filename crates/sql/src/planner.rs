@@ -128,6 +128,10 @@ pub enum Statement {
 }
 
 impl Statement {
+    pub fn only_reads(&self) -> bool {
+        matches!(self, Self::Query(_) | Self::Explain { .. } | Self::ShowCreate(_) | Self::ShowTexts { .. })
+    }
+
     /// The query that it has.
     pub(crate) fn into_query(self) -> Option<Query> {
         match self {

@@ -56,7 +56,7 @@ impl Feed {
     fn news_for(&self, needs: impl IntoIterator<Item = (PeerId, Snapshot)>) -> Vec<(PeerId, News)> {
         let history = self.views.history.lock();
         let (view, followers) = (self.views.view(), self.followers.lock());
-        let (cell, to, all_have) = (view.cell(), view.snapshot(), self.views.snapshot_before(MOST_LAG));
+        let (cell, to, all_have) = (view.cell(), view.snapshot(), self.views.timeline.before(MOST_LAG));
         // Where there are no feeders nobody rests, and the changes are on their way already.
         if view.feeders(cell).is_empty() {
             return Vec::new();

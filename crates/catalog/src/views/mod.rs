@@ -2,23 +2,19 @@
 
 mod fork;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
 
+use consensus::Timeline;
 use layout::Snapshot;
 use net::{Net, PeerId};
 use parking_lot::Mutex;
 use records::{CellId, Change, Common, CommonChange, History, PeerInfo, Update, View};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 /// Some 30 s of a cell's commits at Larchmont's rate.
 const HISTORY: usize = 1024;
-/// How far back [`Views::snapshot_before`] can look.
-const REMEMBERED: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Place {
@@ -50,8 +46,7 @@ pub(crate) struct Views {
     view: watch::Sender<Arc<View>>,
     /// Locked while the view changes, so that the two agree.
     pub history: Mutex<History>,
-    /// The snapshots that the view has lately had, each with when it went on from that one.
-    outgrown: Mutex<VecDeque<(Instant, Snapshot)>>,
+    pub timeline: Timeline,
     /// Set for good once the view and another's have different histories.
     pub forked: CancellationToken,
 }
@@ -63,13 +58,6 @@ impl Views {
 
     pub fn watch(&self) -> watch::Receiver<Arc<View>> {
         self.view.subscribe()
-    }
-
-    /// What the view had so long ago.
-    pub fn snapshot_before(&self, span: Duration) -> Snapshot {
-        let (outgrown, now) = (self.outgrown.lock(), Instant::now());
-        let first = outgrown.partition_point(|&(when, _)| now - when > span);
-        outgrown.get(first).map_or_else(|| self.view().snapshot(), |&(_, snapshot)| snapshot)
     }
 
     pub async fn reaches(&self, snapshot: Snapshot) -> Arc<View> {
@@ -136,9 +124,7 @@ impl Views {
         if !view.access().revoked().eq(old.access().revoked()) {
             view.access().revoked().filter(|&peer| peer != net.me()).for_each(|peer| net.revoke(peer));
         }
-        let (mut outgrown, now) = (self.outgrown.lock(), Instant::now());
-        while outgrown.pop_front_if(|(when, _)| now - *when > REMEMBERED).is_some() {}
-        outgrown.push_back((now, old.snapshot()));
+        self.timeline.note(view.snapshot());
         self.view.send_replace(view);
     }
 }

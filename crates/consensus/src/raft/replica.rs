@@ -21,7 +21,7 @@ use super::image::{Checkpoint, Storage};
 use super::saved::Saved;
 use super::stored::CHECKPOINT;
 use super::{LogId, Membership, Types};
-use crate::{Link, StateMachine};
+use crate::{Link, StateMachine, Timeline};
 
 /// A voter with a backlog of entries must go on answering, or it is given up just when it is busiest.
 const LONGEST_TURN: Duration = Duration::from_millis(5);
@@ -29,15 +29,21 @@ const LONGEST_TURN: Duration = Duration::from_millis(5);
 pub struct Replica<S: StateMachine> {
     applied: Mutex<(Checkpoint<S>, S::History)>,
     snapshot: watch::Sender<Snapshot>,
+    pub timeline: Timeline,
 }
 
 impl<S: StateMachine> Replica<S> {
     pub(crate) fn new(checkpoint: Checkpoint<S>) -> Arc<Replica<S>> {
         let (snapshot, history) = (Snapshot(checkpoint.last.index), checkpoint.state.new_history());
-        Arc::new(Replica {
-            applied: Mutex::new((checkpoint, history)),
-            snapshot: watch::Sender::new(snapshot),
-        })
+        let applied = Mutex::new((checkpoint, history));
+        let replica = Replica { applied, snapshot: Default::default(), timeline: Default::default() };
+        replica.announce(snapshot);
+        Arc::new(replica)
+    }
+
+    fn announce(&self, applied: Snapshot) {
+        self.timeline.note(applied);
+        self.snapshot.send_replace(applied);
     }
 
     pub async fn reaches(&self, snapshot: Snapshot) {
@@ -188,7 +194,7 @@ impl<S: StateMachine> RaftStateMachine<Types> for Machine<S> {
             if *checkpoint.membership.log_id() == Some(checkpoint.last) {
                 self.link.hear(checkpoint.roster());
             }
-            self.replica.snapshot.send_replace(snapshot);
+            self.replica.announce(snapshot);
             if let Some(responder) = responder {
                 responder.send(format::encode(&receipts));
             }
@@ -209,7 +215,7 @@ impl<S: StateMachine> RaftStateMachine<Types> for Machine<S> {
         self.link.hear(checkpoint.roster());
         let (snapshot, history) = (Snapshot(checkpoint.last.index), checkpoint.state.new_history());
         *self.replica.applied.lock() = (checkpoint, history);
-        self.replica.snapshot.send_replace(snapshot);
+        self.replica.announce(snapshot);
         Ok(())
     }
 

@@ -229,6 +229,9 @@ impl Append {
 
     async fn store(self, front: &Front, admission: &Admission, table: &Arc<Table>) -> Result<Ack, Error> {
         let Self { permit, format, epoch, ignored, quoting, bytes, envelope } = self;
+        if envelope.is_by_name {
+            front.peer.check_table_was_meant(permit, table).await?;
+        }
         let may_be_wider = ignored.all_unknown && envelope.producer.is_some();
         let mut reading = Reading { epoch, ignored, quoting, ..table.schema.arrow().into() };
         let (mut room, mut misfits) = (Room::for_body(&front.peer, bytes.len()).await, Vec::new());

@@ -101,8 +101,10 @@ async fn converse(stream: TcpStream, connection: Connection, door: Door, private
         connection.enter(Stage::Receiving);
         connection.keeps(0);
         request.extensions_mut().insert(connection.clone());
+        request.extensions_mut().insert(Arrival(connection.arrival()));
         router.call(request).map_ok(|mut reply| {
             connection.enter(Stage::Waiting);
+            connection.note_change();
             if connection.is_last_request() {
                 reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
@@ -126,6 +128,10 @@ async fn converse(stream: TcpStream, connection: Connection, door: Door, private
     }
 }
 
+/// Of a request's head. Its body may end much later.
+#[derive(Clone)]
+struct Arrival(tokio::time::Instant);
+
 /// What the request's token allows. A handler that takes it is not called without a valid one.
 struct Bearer(Permit);
 
@@ -135,7 +141,8 @@ impl FromRequestParts<Arc<Front>> for Bearer {
     async fn from_request_parts(parts: &mut Parts, front: &Arc<Front>) -> Result<Self, Refusal> {
         let permit = front.peer.authorize(token_in(&parts.headers)?).await?;
         parts.extensions.get().into_iter().for_each(Connection::showed_token);
-        Ok(Self(permit))
+        let &Arrival(arrival) = parts.extensions.get().expect("`converse` has noted it");
+        Ok(Self(permit.for_request_at(arrival)))
     }
 }
 

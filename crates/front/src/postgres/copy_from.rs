@@ -70,8 +70,9 @@ impl Session<'_> {
     }
 
     async fn receive_rows(&mut self, Target { table, columns, options }: Target) -> Result<Copied> {
-        let (port, permit) = (self.port, self.permit);
+        let (port, permit) = (self.port, self.permit.for_request_at(self.wire.connection.arrival()));
         let table = self.attend(port.peer.table_now(&table)).await?;
+        self.attend(port.peer.check_table_was_meant(permit, &table)).await?;
         port.peer.confirm(permit)?;
         let all = || table.schema.columns().iter().map(|column| column.name.clone()).collect();
         let names: Vec<String> = columns.unwrap_or_else(all);

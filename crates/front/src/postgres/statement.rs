@@ -254,14 +254,19 @@ impl Session<'_> {
         parameters: Vec<Parameter>,
         pinned: Option<u64>,
     ) -> Result<(Answer, u64)> {
-        let (port, permit, options) = (self.port, self.permit, self.options(parameters));
+        let (port, options) = (self.port, self.options(parameters));
+        let permit = self.permit.for_request_at(self.wire.connection.arrival());
         let brake = options.brake.clone();
         let answer = async {
             let answer = port.peer.sql(permit, text, pin(&port.peer, options, pinned).await?).await?;
             port.peer.number_of(answer.snapshot).await.map(|number| (answer, number))
         };
         let answer = answer.map_err(|error| Failure::of_statement(error, text));
-        self.attend_with(brake, answer).await.map_err(|failure| failure.located(text, text))
+        let outcome = self.attend_with(brake, answer).await;
+        if outcome.as_ref().is_ok_and(|(answer, _)| answer.command.is_some()) {
+            self.wire.connection.note_change();
+        }
+        outcome.map_err(|failure| failure.located(text, text))
     }
 
     /// For rows that have waited here, and so need no statement that would check it.

@@ -1,0 +1,62 @@
+//! Which snapshot was the latest some time ago, which a peer that was paused since cannot know by itself.
+//!
+//! Only spans of time are sent, so no two clocks are compared. The question's own way makes the answer later.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use consensus::Link;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use layout::Snapshot;
+use net::{Request, timing};
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::machine::Seat;
+
+#[derive(Serialize, Deserialize)]
+struct LookBack {
+    span: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Seen {
+    applied: Snapshot,
+    /// No client hears of a change before the leader has applied it.
+    leads: bool,
+}
+
+impl Request for LookBack {
+    /// `None` from a peer that has no vote.
+    type Reply = Option<Seen>;
+    const NAME: &'static str = "catalog.look_back";
+}
+
+pub(crate) fn serve(link: &Link, seat: Arc<Seat>) {
+    link.net.serve(move |_, LookBack { span }| {
+        let seen =
+            seat.voter().map(|it| Seen { applied: it.replica.timeline.before(span), leads: it.leads() });
+        std::future::ready(seen)
+    });
+}
+
+/// The most that a voter had applied at `then`. It is too little if those that knew better are silent.
+pub(crate) async fn latest_at(link: &Link, then: Instant) -> Snapshot {
+    let voters = link.roster().map(|roster| roster.voters.clone()).unwrap_or_default();
+    let ask = async |voter| {
+        link.net
+            .within(timing::ANSWER, link.net.call(voter, LookBack { span: then.elapsed() }))
+            .await?
+            .ok()?
+    };
+    let (mut calls, mut latest) = (FuturesUnordered::from_iter(voters.into_iter().map(ask)), Snapshot(0));
+    while let Some(reply) = calls.next().await {
+        let Some(Seen { applied, leads }) = reply else { continue };
+        latest = latest.max(applied);
+        if leads && latest > Snapshot(0) {
+            break;
+        }
+    }
+    latest
+}
