@@ -13,6 +13,7 @@
 mod additions;
 mod changeover;
 mod cipher;
+mod closing;
 mod config;
 mod count;
 mod counters;
@@ -79,7 +80,7 @@ pub enum StartError {
 
 /// A peer's listeners. They live as long as the process, unless they are stopped.
 pub struct Listeners {
-    stopping: CancellationToken,
+    closing: closing::Closing,
     /// They end once the ports are closed, and all is committed or on the disk.
     tasks: TaskTracker,
     spool: Arc<Spool>,
@@ -91,9 +92,9 @@ pub struct Listeners {
 
 /// Returns once every port is open. It needs no other peer.
 pub async fn start(listeners: Vec<Listener>, peer: &Peer) -> Result<Listeners, StartError> {
-    let (stopping, tasks, lanes, ends, counters) = Default::default();
+    let (closing, tasks, lanes, ends, counters) = Default::default();
     let spool = Spool::new(peer.clone(), TaskTracker::clone(&tasks));
-    let mut started = Listeners { stopping, tasks, spool, lanes, ends, counters };
+    let mut started = Listeners { closing, tasks, spool, lanes, ends, counters };
     saved::keep_only(&listeners, peer.host()).await;
     tokio::spawn(host::vital(wraps::sweep(peer.clone())));
     if !listeners.is_empty() {
@@ -144,7 +145,7 @@ impl Listeners {
         let trail = Arc::new(Trail::read(&file).await?);
         let (queue, chunks) = queue::bounded();
         let counters =
-            receive::start(listener, exporters, trail, queue, peer.clone(), self.stopping.clone(), runtime)
+            receive::start(listener, exporters, trail, queue, peer.clone(), &self.closing, runtime)
                 .map_err(|error| StartError::Bind(listen, error))?;
         let source = Source { table, protocol, listen, cargo: Cargo::Records(additions) };
         let lane = self.spool.lane(source, u64::from(spool_mib) << 20, intake::PATIENCE);
@@ -197,7 +198,7 @@ impl Listeners {
     }
 
     async fn close(&self) {
-        self.stopping.cancel();
+        self.closing.begin();
         self.tasks.close();
         self.tasks.wait().await;
     }
@@ -208,7 +209,7 @@ impl Listeners {
     }
 
     pub fn is_closed(&self) -> bool {
-        self.stopping.is_cancelled()
+        self.closing.has_reached_all()
     }
 
     /// How many records wait for the next run, once none is [`Self::queued`].

@@ -24,7 +24,9 @@ use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
+use crate::closing::{Closing, LONGEST_GOODBYE};
 use crate::counters::{Counters, Loss};
 use crate::dating::time_of;
 use crate::duplicates::Duplicates;
@@ -47,8 +49,6 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(50);
 /// A listener that is stopping closes a socket once that has been silent for so long.
 const LAST_WAIT_ON_A_PORT: Duration = Duration::from_millis(2);
 const LAST_WAIT_ON_A_CONNECTION: Duration = Duration::from_secs(1);
-/// After this long it closes a socket that never falls silent.
-const LONGEST_GOODBYE: Duration = Duration::from_secs(15);
 
 struct Receiver {
     listener: Listener,
@@ -57,6 +57,7 @@ struct Receiver {
     peer: Peer,
     wraps: Option<Arc<SavedWraps>>,
     stopping: CancellationToken,
+    _is_open: Option<TaskTrackerToken>,
     /// When it noticed that it is stopping.
     stopped: OnceLock<Instant>,
 }
@@ -68,14 +69,15 @@ pub fn start(
     trail: Arc<Trail>,
     queue: Queue,
     peer: Peer,
-    stopping: CancellationToken,
+    closing: &Closing,
     runtime: &Handle,
 ) -> io::Result<Arc<Counters>> {
     let (_inside, address, protocol) = (runtime.enter(), listener.listen, listener.protocol);
     let (exporters, wraps) = exporters.map(|(file, exporters, wraps)| ((file, exporters), wraps)).unzip();
+    let (stopping, _is_open) = closing.signal_for(protocol);
     let receiver = |inode| {
         let counters = Arc::new(Counters::new(protocol, address, inode, trail));
-        Receiver { listener, queue, counters, peer, wraps, stopping, stopped: OnceLock::new() }
+        Receiver { listener, queue, counters, peer, wraps, stopping, _is_open, stopped: OnceLock::new() }
     };
     if protocol == Protocol::SyslogTcp {
         let socket = std::net::TcpListener::bind(address)?;
