@@ -15,7 +15,6 @@ SQL = "SELECT count(*), sum(v) FROM t"
 @pytest.mark.parametrize("links", ["none", "four", "all", "five"])
 def test_it_costs_no_more_than_a_feeder_that_is_wholly_cut_off(own_network, start_cluster, links):
     cluster = start_cluster(peers=42, flags=["--cell-size", 21, "--grace-seconds", 3600])
-    cut(cluster, [])  # so that each connection is marked by the peer that dials it
     restart_all_apart(cluster)
     cluster.ask("CREATE TABLE t (k INT, v INT)")
     (feeder, *feeders), followers = eventually(lambda: feeders_and_followers(cluster), "a cell whose feeders do not vote")
@@ -43,7 +42,6 @@ def test_it_costs_no_more_than_a_feeder_that_is_wholly_cut_off(own_network, star
 
 def test_a_root_that_relays_for_its_only_cell_does_not_wait_for_its_dead_links(own_network, start_cluster):
     cluster = start_cluster(peers=21, flags=["--grace-seconds", 3600])
-    cut(cluster, [])
     restart_all_apart(cluster)
     cluster.ask("CREATE TABLE t (k INT, v INT)")
     cluster.deliver("t", "k,v\n" + "1,2\n" * 1000)

@@ -42,7 +42,6 @@ def test_peers_with_right_clocks_answer_rightly_after_a_blackout(start_cluster, 
 @pytest.mark.parametrize("seconds", [1.2, 0], ids=["cut_for_a_second", "control"])
 def test_one_wrong_clock_is_not_believed_for_lack_of_witnesses(own_network, start_cluster, seconds):
     cluster, peer = with_rows(start_cluster), 27
-    cut(cluster, [])
     restart_all_apart(cluster)
     boots_in_1970(cluster, peer)
     cluster.kill(peer)
