@@ -1,10 +1,10 @@
-# 1661. Two scenarios of the promise check can fail though the promises hold
+# 1661. Two scenarios of the promise check could fail though the promises held
 
-**Open.** An independent checker met both on seed 228123, at commit 28f0fe34, and traced them in the histories and logs. Neither has been mended or run again.
+**Fixed.** An independent checker met both on seed 228123, at commit 28f0fe34, and traced them in the histories and logs.
 
-- `given-up-rows` gave no append up. The leader had just enlisted a learner, and `strand` empties only the catalogs of the voters that it knew. `recover` rightly took the learner's log, which had everything.
-- In `forced:upgrade-and-recover` the judge objected to a `bad_rows`. The row was behind the horizon of that moment, and version 2 refuses such rows. But `has_a_closed_time` takes the least horizon of all later answers, and a later `recover` had taken it back.
+- `given-up-rows` gave no append up. The leader had just enlisted a learner, and `strand` emptied only the catalogs of the voters that it knew. `recover` rightly took the learner's log, which had everything. `strand` now empties a learner's too.
+- In `forced:upgrade-and-recover` the judge objected to a `bad_rows`. The row was behind the horizon of that moment, and version 2 refuses such rows. But `has_a_closed_time` took the least horizon of all later answers, and a later `recover` had taken it back. It now looks only at the answers before that `recover`, as it did for a restore.
 
-**What is left.** The promise check's `given-up-rows` can fail to be set up, and its judge can object to a right `bad_rows` that comes before a `recover`. **Meanwhile.** Read the history of such a run.
+Both were races, and neither was made to happen again.
 
 **Tests.** It is a fault of the tests.

@@ -247,7 +247,7 @@ impl Client {
     pub async fn forget_producers(&self, table: Option<&str>, prefix: &str) -> Result<u64, Failure> {
         let whose = table.map_or_else(|| "dropped".into(), |table| format!("tables/{}", escape(table)));
         let path = format!("/v1/{whose}/producers/forget");
-        // Peers of version 2 do not know `as_of`, so it is sent only when asked for.
+        // The refusal of an undated order gives the latest snapshot.
         let reply = match self.post_once(&path, &json!({ "prefix": prefix })).await {
             Err(Failure::Refused { latest: Some(as_of), .. }) => {
                 self.post_once(&path, &json!({"prefix": prefix, "as_of": as_of})).await

@@ -27,8 +27,6 @@ const PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Deserialize)]
 struct Reply {
-    /// Peers of version 2 name none.
-    #[serde(default)]
     revoked: BTreeSet<String>,
 }
 

@@ -124,11 +124,6 @@ impl Selection {
         }
     }
 
-    #[inline]
-    pub fn count_range(&self, lines: Range<usize>) -> usize {
-        self.held_masks(lines).map(|(index, mask)| (self.words[index] & mask).count_ones() as usize).sum()
-    }
-
     /// The selected lines, in order.
     pub fn ones(&self) -> impl Iterator<Item = usize> + '_ {
         ones(&self.words).map(|bit| self.line_of(bit))

@@ -153,7 +153,6 @@ proptest! {
         prop_assert!(mine.ones().eq((0..len).filter(|&line| flags[line])));
         let [a, b] = cuts.map(|cut| cut % (len + 1));
         let range = a.min(b)..a.max(b);
-        prop_assert_eq!(mine.count_range(range.clone()), flags[range.clone()].iter().filter(|&&on| on).count());
         let parts: Vec<_> = mine.parts(a + 1).collect();
         prop_assert!(parts.iter().all(|part| !part.is_empty()) && parts.iter().flat_map(|part| part.ones()).eq(mine.ones()));
         let mut widened = mine.clone();

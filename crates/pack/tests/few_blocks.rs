@@ -59,7 +59,6 @@ proptest! {
             assert_eq!(ranked.before(line), rank);
             assert!(rank == 0 || few.last_before(line) == all.last_before(line));
         }
-        assert_eq!(few.count_range(range.clone()), all.ones().filter(|line| range.contains(line)).count());
         let changed = |change: &dyn Fn(&mut Selection)| {
             let mut lines = few.clone();
             lines.words();

@@ -377,7 +377,7 @@ impl Planner {
     ) -> Binder<'a> {
         let context = Context { state: &self.above.state, tables };
         let micros = |now: SystemTime| now.duration_since(UNIX_EPOCH).map_or(0, |it| it.as_micros() as i64);
-        let now = session.now.or(now).map(micros);
+        let now = now.map(micros);
         let times_with_offsets = session.parameters.iter().flat_map(times_with_offsets).collect();
         Binder {
             context,

@@ -16,7 +16,7 @@ pub struct Session {
     pub parameters: Vec<Parameter>,
     /// By their names in lower case. Among them is the time zone, which so reaches any peer that plans the statement again.
     pub settings: BTreeMap<String, String>,
-    /// When its transaction began, which is then the value of `now()`. Only an errand from a root of version 2 has it.
+    /// Always `None`. It keeps its place in the released message of an errand.
     pub now: Option<SystemTime>,
     /// The value of `pg_backend_pid()`.
     pub pid: Option<i32>,

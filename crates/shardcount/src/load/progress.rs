@@ -153,7 +153,7 @@ impl Run {
 }
 
 /// Whether the catalog has the producer's fence of this `generation`, and its append of this `sequence`.
-pub async fn has_reached(
+async fn has_reached(
     client: &Client,
     table: &Target,
     producer: &str,

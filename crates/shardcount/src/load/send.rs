@@ -32,7 +32,7 @@ use tokio::task::{JoinHandle, spawn_blocking};
 use super::check::{Checked, Rules, check};
 use super::chunks::Chunks;
 use super::cut::Chunk;
-use super::progress::{AppendName, PRODUCERS, Progress, Run, has_reached};
+use super::progress::{AppendName, PRODUCERS, Progress, Run};
 use crate::shell::render::printable;
 
 /// Of one chunk. Each further refusal takes another change of the retention.
@@ -279,13 +279,6 @@ impl Target {
                 .await
                 .0
             {
-                // A peer of version 2 cannot make that check.
-                Err(failure)
-                    if failure.to_string().contains("unknown field `follows`")
-                        && parameters.pop_if(|it| it.0 == "follows").is_some() =>
-                {
-                    ensure!(has_reached(client, self, producer, (generation, follows)).await?, Recovered);
-                }
                 Err(failure) if failure.code() == Some("bad_rows") => {
                     refusals += 1;
                     if refusals == MOST_REFUSALS {

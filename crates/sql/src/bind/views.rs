@@ -127,7 +127,7 @@ impl Binder<'_> {
         let session = Session {
             parameters: Vec::new(),
             settings: self.session.settings.clone(),
-            now: self.session.now,
+            now: None,
             pid: self.session.pid,
             cursors: self.session.cursors.clone(),
         };
