@@ -162,7 +162,10 @@ pub async fn lock(dir: &Path) -> anyhow::Result<Option<File>> {
     // One that was killed a moment ago may still have it.
     for _ in 0..50 {
         match held.try_lock() {
-            Ok(()) => return Ok(Some(held)),
+            Ok(()) => {
+                make_durable(&held);
+                return Ok(Some(held));
+            }
             Err(TryLockError::WouldBlock) => tokio::time::sleep(Duration::from_millis(100)).await,
             Err(TryLockError::Error(error)) => {
                 return Err(error).context("cannot lock `dir`; put it on a local file system");
@@ -173,6 +176,19 @@ pub async fn lock(dir: &Path) -> anyhow::Result<Option<File>> {
         "another process is using {}; stop it first, or give this peer another `dir`",
         dir.display()
     )
+}
+
+/// The files may have been copied here a moment ago. A peer vouches for all that it finds, and adds to it.
+fn make_durable(dir: &File) {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::fs::syncfs(dir) {
+        tracing::warn!(%error, "cannot sync the file system of `dir`");
+    }
+    #[cfg(not(target_os = "linux"))]
+    {
+        _ = dir;
+        rustix::fs::sync();
+    }
 }
 
 /// In the same process, so that it takes no supervisor.
