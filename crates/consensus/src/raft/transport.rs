@@ -16,6 +16,7 @@ use openraft::{BasicNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::{Deserialize, Serialize};
 
 use super::image::Checkpoint;
+use super::votes::abstention;
 use super::{LogId, Types, Vote};
 use crate::{Link, StateMachine};
 
@@ -63,9 +64,14 @@ impl<S> Line<S> {
 
     /// A follower's vote, as a leader that sent `own` may take it. Another process with this id may have won a later
     /// term. openraft would take that victory for its own, and both would write different entries under the same ids.
-    fn disown(&self, mut theirs: Vote, own: Vote) -> Vote {
-        theirs.committed &= theirs == own || theirs.leader_id.node_id != self.link.me().0;
-        theirs
+    /// An abstention may name this peer too. openraft would then take itself for a candidate, and never step down.
+    fn disown(&self, theirs: Vote, own: Vote) -> Vote {
+        let (me, later) = (self.link.me(), theirs.leader_id);
+        if later.node_id == me.0 && later.term > own.leader_id.term {
+            abstention(later.term, me)
+        } else {
+            theirs
+        }
     }
 }
 

@@ -14,6 +14,11 @@ pub(crate) fn abstention(term: u64, voter: PeerId) -> Vote {
     Vote::new(term, u32::from(voter.0 == 0))
 }
 
+/// An abstention that also keeps every candidate out of `term`. It names no peer, so not even a leader of version 4 takes it for its own.
+pub(crate) fn past(term: u64) -> Vote {
+    Vote::new(term, u32::MAX)
+}
+
 /// Whether any batch among `entries` has the leader of `batch`, and another process. No history has both.
 pub(crate) fn has_rival(batch: EntryId, entries: &[Entry]) -> bool {
     entries.iter().filter_map(signed_id).any(|it| it.leader == batch.leader && it.process != batch.process)

@@ -34,7 +34,7 @@ use self::fetch::Copies;
 use self::rejoin::{Permit, Waiting};
 use crate::marks::Exchange;
 use crate::raft::image::Storage;
-use crate::raft::votes::abstention;
+use crate::raft::votes::{abstention, past};
 use crate::raft::{LeaderId, log, room};
 use crate::{Backoff, Checkpoint, Image, Ledger, Link, LogId, RETRY, StateMachine, Voter};
 
@@ -211,9 +211,10 @@ impl<S: StateMachine> Seat<S> {
     async fn start_voter(&self, owner: Arc<impl Owner<S>>, permit: &Permit<S>) -> io::Result<Arc<Voter<S>>> {
         let mut image = permit.image.clone();
         let promised = self.promised.lock().await;
-        let least = self.link.net.incarnation().first_term().max(*promised);
-        if image.vote.leader_id.term < least {
-            image.vote = abstention(least, self.link.me());
+        let first_term = self.link.net.incarnation().first_term();
+        if image.vote.leader_id.term < first_term.max(*promised) {
+            image.vote =
+                if *promised < first_term { past(first_term) } else { abstention(*promised, self.link.me()) };
         }
         self.link.save_roster().await?;
         let voter = Voter::start(&self.link, &self.storage, image, permit.barrier.is_some()).await?;
