@@ -24,7 +24,9 @@ const MOST_WEIGHED: usize = 256;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Member {
     pub votes: bool,
+    /// It counts from the start of the term, so a dead member is not silent then.
     pub silent_for: Duration,
+    pub has_answered: bool,
     pub caught_up: bool,
 }
 
@@ -112,8 +114,8 @@ impl Situation<'_> {
                 .then_some(Step::Promote { learner, instead_of });
         }
         let is_willing = |voter| self.info(voter).is_some_and(|it| it.is_willing() && !it.stopping);
-        let is_heir =
-            |&voter: &PeerId| is_willing(voter) && self.members[&voter].silent_for < PRESENT.min(self.grace);
+        let is_present = |it: &Member| it.has_answered && it.silent_for < PRESENT.min(self.grace);
+        let is_heir = |&voter: &PeerId| is_willing(voter) && is_present(&self.members[&voter]);
         if !short
             && !is_willing(self.leader)
             && let Some(heir) = self.voters().find(is_heir)
@@ -181,7 +183,7 @@ mod tests {
         let common = cluster(&machine_of, dead, change);
         let member = |peer: PeerId, votes| {
             let silent_for = Duration::from_secs(if dead.contains(&peer.0) { 60 } else { 0 });
-            (peer, Member { votes, silent_for, caught_up: true })
+            (peer, Member { votes, silent_for, has_answered: true, caught_up: true })
         };
         let members = (0..13).map(|id| member(PeerId(id), true)).collect();
         let mut now = Situation {
@@ -286,7 +288,8 @@ mod tests {
     fn votes_go_round_one_at_a_time_and_stay_spread_over_the_zones() {
         let common = cluster(|peer| peer, &[], |it| it.zone = (it.id.0 % 7).to_string().parse().ok());
         let (start, turn) = (Instant::now(), Duration::from_secs(13 * 60));
-        let member = |votes| Member { votes, silent_for: Duration::ZERO, caught_up: true };
+        let member =
+            |votes| Member { votes, silent_for: Duration::ZERO, has_answered: true, caught_up: true };
         let members = (0..13).map(|id| (PeerId(id), member(true))).collect();
         let mut now = Situation {
             leader: PeerId(0),

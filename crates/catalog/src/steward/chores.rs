@@ -130,7 +130,7 @@ impl Steward {
                 term.expected.entry(peer).or_insert_with(|| Expected::of(member)).waited_for(member);
             let silent_for =
                 if peer == self.link.me() { Duration::ZERO } else { heard.unwrap_or(expected).min(expected) };
-            (peer, Member { votes, silent_for, caught_up })
+            (peer, Member { votes, silent_for, has_answered: heard.is_some(), caught_up })
         });
         let (common, settings) = voter.replica.read(|state| (state.common.clone(), state.settings));
         if common.peers.is_empty() {
