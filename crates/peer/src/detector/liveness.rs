@@ -159,6 +159,10 @@ impl Liveness {
             .collect()
     }
 
+    pub fn were_full(&self) -> Vec<PeerId> {
+        self.records.iter().filter(|(_, record)| record.was_full).map(|(&peer, _)| peer).collect()
+    }
+
     fn has_no_grace(&self, peer: PeerId) -> bool {
         self.records.get(&peer).is_some_and(|record| record.debt >= self.grace_rounds)
     }

@@ -14,6 +14,7 @@ mod plan;
 mod present;
 mod probes;
 pub(crate) mod purge;
+mod relief;
 mod stopwatch;
 mod stragglers;
 #[cfg(test)]
@@ -173,7 +174,7 @@ impl Peer {
         let (mut heartbeats, mut unheard, me) = (Heartbeats::default(), 0, self.0.config.id);
         let mut proposing: Option<tokio::task::JoinHandle<bool>> = None;
         let (mut heard, mut missed) = (Vec::new(), Vec::new());
-        let mut drift = clocks::Drift::default();
+        let (mut drift, mut fullness) = (clocks::Drift::default(), relief::Fullness::default());
         let watched = self.0.catalog.view().cell();
         let belongs = || self.0.catalog.view().peer(me).is_some_and(|me| me.cell == watched);
         while called.borrow().by_senior <= began && belongs() {
@@ -233,8 +234,10 @@ impl Peer {
                 commands.extend(tick.map(|tick| Command::Tick(drift.count_in(tick, &reading, now))));
                 commands.extend(reading.sure_time().into_iter().flat_map(|time| expiry::plan(&view, time)));
                 commands.extend(purger.plan(&view, lacks_room));
-                proposing =
-                    Some(tokio::spawn(self.clone().carry_out(view.recovered_at(), commands, leaving)));
+                fullness.note(answers.iter().filter(|it| it.1.is_full).map(|it| *it.0), Instant::now());
+                let relief = fullness.relief(liveness.lock().were_full());
+                let carrying_out = self.clone().carry_out(view.recovered_at(), commands, leaving, relief);
+                proposing = Some(tokio::spawn(carrying_out));
             }
             sleep_until(next).await;
         }
@@ -285,6 +288,7 @@ impl Peer {
         planned_after: Option<Snapshot>,
         commands: Vec<Command>,
         leaving: Vec<PeerId>,
+        relief: relief::Relief,
     ) -> bool {
         let (view, settings) = (|| self.0.catalog.view(), &self.0.config.settings.catalog);
         let propose = async |commands| {
@@ -294,6 +298,7 @@ impl Peer {
         };
         let mut decided = propose(commands).await;
         let leaving = plan::spared(&view(), &leaving);
+        let view = || relief.view(view(), &leaving);
         // One at a time, since each changes who is the least loaded.
         for _ in 0..MOST_REGROUPINGS {
             let Some(command) = view().regroup(&leaving, settings).filter(|_| decided) else { break };

@@ -38,7 +38,12 @@ async fn a_drain_that_was_planned_before_a_recovery_is_not_carried_on() {
     let check = async {
         assert!(has_its_home().await);
         let successor = catalog.view().regroup(&leaving, &settings).unwrap();
-        assert!(!detector.clone().carry_out(before.recovered_at(), Vec::new(), leaving.clone()).await);
+        assert!(
+            !detector
+                .clone()
+                .carry_out(before.recovered_at(), Vec::new(), leaving.clone(), Default::default())
+                .await
+        );
         assert!(has_its_home().await);
 
         // The same for a proposal that was on its way.

@@ -92,7 +92,17 @@ impl View {
         self.peer(peer).is_some_and(|peer| peer.draining) && self.is_needed(peer, &[])
     }
 
-    pub(crate) fn has_seat(&self, peer: PeerId) -> bool {
+    /// For planning only: a view in which these peers are given no more.
+    pub fn as_if_full(&self, peers: &[PeerId]) -> View {
+        let mut view = self.clone();
+        for peer in peers.iter().filter_map(|&peer| self.peer(peer)) {
+            let full = PeerInfo { condition: Condition::Full, ..peer.clone() };
+            view.apply(&crate::Change::Common(crate::CommonChange::Peer(full.into())));
+        }
+        view
+    }
+
+    pub fn has_seat(&self, peer: PeerId) -> bool {
         self.groups().any(|group| group.members.contains(&peer))
     }
 
