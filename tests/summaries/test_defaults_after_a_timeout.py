@@ -23,3 +23,9 @@ def test_it_brings_back_none_that_was_dropped(cluster):
     for sql in CREATE.format("pruned"), "DROP ROLLUP IF EXISTS pruned_totals", CREATE.format("pruned"):
         eventually(lambda sql=sql: cluster.ask(sql), "an answer")
     assert rollups_of(cluster, "pruned") == 3
+
+
+def test_nor_after_the_table_has_come_back_from_the_trash(cluster):
+    for sql in CREATE.format("back"), "DROP ROLLUP back_totals", "DROP TABLE back", "UNDROP TABLE back", CREATE.format("back"):
+        cluster.ask(sql)
+    assert rollups_of(cluster, "back") == 3

@@ -98,7 +98,7 @@ mod tests {
 
     const FRAMING: Option<&str> = Some(r#"{"revoked": ["p1", "p2"]}"#);
     const KNOWING: Option<&str> = Some(r#"{"revoked": ["p0"]}"#);
-    const UNAWARE: Option<&str> = Some("{}");
+    const UNAWARE: Option<&str> = Some(r#"{"revoked": []}"#);
 
     /// Of the first two. A peer with no reply is frozen.
     async fn standings(replies: &[Option<&'static str>]) -> [Standing; 2] {

@@ -123,7 +123,8 @@ impl Peer {
         let Ok(view) = self.0.catalog.view_at(asked.at, None).await else { return };
         let Some(table) = view.table(name).filter(|table| table.schema == *schema) else { return };
         let made = Asked { at: view.defined_since(table.id), ..asked };
-        if made.at <= asked.at {
+        // `UNDROP` dates a table anew, and brings back the rollups that it had.
+        if made.at <= asked.at && !view.has_come_back(table.id) {
             let mut lacking = rollup::defaults(table);
             lacking.retain(|(name, _)| view.rollups().all(|rollup| rollup.name != *name));
             let declare = |(name, definition)| self.declare(made, table.id, name, definition, true);

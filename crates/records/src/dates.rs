@@ -247,6 +247,11 @@ impl View {
         self.listed_since() > Snapshot(0) || former.any(|table| table.name == name)
     }
 
+    /// Whether the table is known to have come back from the trash.
+    pub fn has_come_back(&self, id: TableId) -> bool {
+        self.common.past.names_of(id).next().is_some()
+    }
+
     /// Before this snapshot, [`Self::tables_at`] and [`Self::sql_views_at`] may lack some.
     pub fn listed_since(&self) -> Snapshot {
         self.common.past.forgotten

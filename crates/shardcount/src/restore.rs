@@ -53,7 +53,9 @@ pub fn run(Args { config, after }: Args) -> anyhow::Result<()> {
         }
     }
     match declared.with_context(|| format!("cannot restore {name} in {}", dir.display()))? {
-        Declared::OnACopy => println!("{name} goes on from its copy, with snapshots above {after}."),
+        Declared::OnACopy => {
+            println!("{name} goes on from its copy in {}, with snapshots above {after}.", dir.display())
+        }
         Declared::WithoutACopy => println!(
             "{name} has no copy in {}, and will rebuild what it lacks. Up to four peers may have none.",
             dir.display()
