@@ -28,7 +28,7 @@ Condemning deletes nothing. A fragment that is damaged or unreadable keeps its f
 | `Chore::Discard`, of a stripe that has moved | the same | Such a view gives the peer no seat in its group or in the next. The slot's member has said that it holds the fragment, or has been sent it (`upkeep::hand_over`; [bug 92](bugs/92-discard-without-hand-over.md)). A copy that cannot be read waits for that too, and so do pieces of a stripe that has been folded. Only one that is damaged or incomplete does not |
 | `upkeep::strays` | a fragment of a cell that the peer has left | The same, by a fresh view of that cell |
 | `Store::publish` | the file that a new one replaces | The new one matches the digest and is synced before it is renamed. A file under the stripe's other name goes only after the directory is synced |
-| `make_room_to_replace` | a rotten file, on a disk that has no room for its replacement beside it | It has failed a checksum, and the replacement is in memory and matches the digest, so ten others were sound just now |
+| `make_room_to_replace` | a rotten file, on a disk that has no room for its replacement beside it | It has failed a checksum, and the replacement is in memory and matches the digest. It was made without this file (`Replaceable::made_without_it`), so others have all of it. One that was mended from scraps waits for room |
 | `publish::recover`, and a failed `publish` | `fragments/unfinished` | What it was made from is let go only once it has its real name |
 | `OwnedDisk::claim` | nothing | Other peers' files are moved aside. An error of reading a stamp moves nothing, and fails the opening |
 

@@ -107,6 +107,5 @@ A member that answers before the sync is caught by the first two.
 - Only an acknowledgement waits for receipts. A query may show an append sooner, and so may `stale_sequence`, a producer's fence, or a second `CREATE TABLE AS` that finds the name taken. If the writer dies just then, there are only the feed's receipts.
 - A retry of an append from before version 4 sends none, since its producer's record names no attempt.
 - A writer sends receipts once it has heard of `finalize`. The command's reply names the peers that have not.
-- A disk with under 32 MiB free lets a segment go though its receipts are only in memory.
 - An append that was committed in a forgotten history, and again after the blackout, is in its table and among the given-up rows, if the retry went to another cell or came after the alarm. After `recover` that holds for every retry.
   An independent tester judged that this is no wrong answer. There were two commits, each table has its own once, and the manual says so.

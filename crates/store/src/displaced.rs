@@ -19,13 +19,18 @@ fn name_for(stripe: StripeId, slot: Slot) -> String {
     format!("{stripe}-{}", slot.0)
 }
 
-/// Shows that a stripe loses nothing if this peer's fragment of one slot is replaced by another slot's.
+/// Shows that a stripe loses nothing if this peer's fragment of one slot goes.
 pub struct Replaceable(StripeId, Slot);
 
 impl Replaceable {
     /// For a fragment of `slot` that may be deleted anyway.
     pub fn cleared(cleared: Clearance<HeldStripe>, slot: Slot) -> Self {
         Self(cleared.stripe, slot)
+    }
+
+    /// For the slot of `whole`, if that was made of what other peers have and keep, and of nothing that is here.
+    pub fn made_without_it(whole: &Whole) -> Self {
+        Self(whole.manifest.name.id, whole.slot)
     }
 
     pub(crate) fn slot_in(self, stripe: StripeId) -> Option<Slot> {

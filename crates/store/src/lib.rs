@@ -60,7 +60,7 @@ pub use fragment::Fragment;
 pub use given_up::{FoundFragment, FoundPiece, Inventory, Loose};
 pub use mirrors::Worth;
 pub use owned::{OwnedDisk, Owner};
-pub use receipts::{Receipt, Source, Spared};
+pub use receipts::{Readable, Receipt, Source, Spared};
 pub use room::{CATALOG_MIB, check_room_for_derived};
 pub use spent::Spent;
 pub use staging::Parcel;

@@ -10,7 +10,6 @@
 //! that could not be read.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::sync::{Arc, OnceLock};
 
 use host::Host;
@@ -169,7 +168,7 @@ impl Log {
                 segment.scan(&file, contents.len, |place, logged| match logged {
                     Logged::Receipts(receipts) if known.receipts.insert(place.end()) => {
                         contents.has_receipts = true;
-                        self.book.add(receipts);
+                        self.book.add_logged(receipts);
                     }
                     Logged::Piece(staged) if known.pieces.insert(staged.append) => {
                         let record = Record::new(&staged, staged.piece.slot, &staged.piece.directory);
@@ -274,7 +273,7 @@ impl Log {
         }
         *len = end;
         *has_receipts |= !receipts.is_empty();
-        self.book.add(receipts.iter().copied());
+        self.book.add_logged(receipts.iter().copied());
         self.head = (*len < SEGMENT_BYTES).then_some(head);
         Ok(())
     }
@@ -308,7 +307,7 @@ impl Log {
         let is_dead = |it: &Segment| !by_segment.contains_key(it) && !self.unread.contains_key(it);
         for segment in Vec::from_iter(self.segments.keys().copied().filter(is_dead)) {
             if let Err(error) = self.delete(segment) {
-                outcome = Err(error.into());
+                outcome = Err(error);
             }
         }
 
@@ -320,7 +319,7 @@ impl Log {
             let is_head = self.head.as_ref().is_some_and(|head| head.segment == segment);
             if is_sparse && (is_full || !is_head) && !self.unread.contains_key(&segment) {
                 match self.rewrite(segment, records) {
-                    Ok(()) => return Ok(self.delete(segment).map(|()| true)?),
+                    Ok(()) => return self.delete(segment).map(|()| true),
                     Err(error @ StoreError::Fragment(_)) => outcome = Err(error),
                     Err(error) => return Err(error),
                 }
@@ -373,12 +372,9 @@ impl Log {
         Ok(())
     }
 
-    fn delete(&mut self, segment: Segment) -> io::Result<()> {
-        // A disk that cannot take them must still be freed. They then wait in memory until it can.
-        if self.segments.get(&segment).is_some_and(|it| it.has_receipts)
-            && let Err(error) = self.book.sync(&**self.host.disk())
-        {
-            tracing::debug!(%error, "cannot sync the receipts of a segment");
+    fn delete(&mut self, segment: Segment) -> Result<(), StoreError> {
+        if self.segments.get(&segment).is_some_and(|it| it.has_receipts) {
+            self.book.sync(&**self.host.disk(), Purpose::Freeing)?;
         }
         crate::publish::remove_if_there(&**self.host.disk(), &segment.path())?;
         self.segments.remove(&segment);

@@ -125,7 +125,7 @@ impl Store {
             fragment.condemn(FragmentError::Corrupt);
         }
         drop(fragment);
-        self.publish(*name, [slot; 2], bytes?, Purpose::Upkeep).await
+        self.publish(*name, slot, None, bytes?, Purpose::Upkeep).await
     }
 
     /// Whether a fragment is worth fetching. One that the peer should have already may go into the reserve, as the
@@ -144,16 +144,16 @@ impl Store {
         self.install_over(whole, None).await
     }
 
-    /// Like [`Store::install`], and it also replaces a fragment of the `other` slot.
-    pub async fn install_over(&self, whole: Whole, other: Option<Replaceable>) -> Result<(), StoreError> {
+    /// Like [`Store::install`], and it also replaces a fragment that is `needless`. A full disk lets a rotten one of those go first.
+    pub async fn install_over(&self, whole: Whole, needless: Option<Replaceable>) -> Result<(), StoreError> {
         let Whole { manifest, slot, directory, lanes } = whole;
         let (name, host) = (manifest.name, &self.0.host);
-        let replaces = [slot, other.and_then(|it| it.slot_in(name.id)).unwrap_or(slot)];
+        let needless = needless.and_then(|it| it.slot_in(name.id));
         let _turn = self.turn_for(lanes.iter().map(|(_, lane)| lane.byte_len()).sum()).await;
         let begin = move || Sealing::new(manifest, slot, Arc::new(directory));
         let sealing = host.compute(Priority::Repair, begin).await;
         let bytes = sealing.run(host, Priority::Repair, lanes.into_iter().map(Ok)).await?;
-        self.publish(name, replaces, bytes, Purpose::Repair).await
+        self.publish(name, slot, needless, bytes, Purpose::Repair).await
     }
 
     /// Waits until no other large file is being made, if a fragment of so many `bytes` is large.
@@ -165,14 +165,16 @@ impl Store {
     async fn publish(
         &self,
         name: StripeName,
-        replaces: [Slot; 2],
+        slot: Slot,
+        needless: Option<Slot>,
         bytes: Parts,
         purpose: Purpose,
     ) -> Result<(), StoreError> {
         let StripeName { id: stripe, appends, .. } = name;
         let publish = self.check(move |shared| {
             let _alone = shared.publishing.lock();
-            if shared.index.lock().slot_of(stripe).is_some_and(|held| !replaces.contains(&held)) {
+            if shared.index.lock().slot_of(stripe).is_some_and(|held| held != slot && Some(held) != needless)
+            {
                 return Ok(false);
             }
             let disk = &**shared.host.disk();
@@ -182,7 +184,7 @@ impl Store {
             };
             shared.make_way(bytes.byte_len());
             let write = || {
-                if purpose == Purpose::Repair {
+                if needless.is_some() {
                     shared.make_room_to_replace(stripe, bytes.byte_len())?;
                 }
                 let file = disk.create(UNFINISHED)?;
@@ -258,8 +260,8 @@ impl Store {
 }
 
 impl Shared {
-    /// A full disk may have no room for a large fragment beside its rotten copy. That copy then goes first, since it is
-    /// known to be wrong and a sound one is at hand. One that is only unreadable stays.
+    /// A full disk may have no room for a large fragment beside its rotten copy. That copy then goes first, so
+    /// other peers must have all that is sound in it. One that is only unreadable stays.
     fn make_room_to_replace(&self, stripe: StripeId, bytes: usize) -> io::Result<()> {
         let (disk, path) = (&**self.host.disk(), FileName::Usual.path(stripe));
         let is_rotten = matches!(

@@ -1,16 +1,17 @@
 //! What this peer has heard of commits, for the day on which the catalog has lost them.
 //!
 //! A receipt that a client waits for is synced in the log, with the pieces of other appends. The *book* keeps all receipts for as long
-//! as their pieces last, in files that are synced once a second. No append waits for those, so one that cannot be read or written fails nothing.
+//! as their pieces last, in files that are synced once a second. No append waits for those, so one that cannot be read or written fails none.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::Arc;
 
 use format::{Kind, record};
 use host::{Disk, File};
 use layout::log::EntryId;
 use layout::{AppendId, Entry, Snapshot};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -25,7 +26,7 @@ const RUN: Kind<Run> = Kind::first("receipts", 1);
 pub(crate) const LOGGED: Kind<Vec<Receipt>> = Kind::first("logged-receipts", 64);
 const SINCE: Notes<Snapshot> = Notes { dir: "receipted", kind: Kind::first("receipted-since", 1) };
 const SINCE_NAME: &str = "since";
-/// A disk that is further behind gets no more.
+/// A disk that is further behind gets no more, but for those in its log.
 const MOST_WAITING: usize = 1 << 18;
 
 /// An entry of the catalog's log has put the append into a stripe.
@@ -48,6 +49,14 @@ pub enum Source {
     SetApart,
 }
 
+/// The receipts that a peer has, as far as its disk can be read.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Readable {
+    pub receipts: Vec<Receipt>,
+    /// Whether there was no error of reading. After one, the lack of a receipt proves nothing.
+    pub are_all: bool,
+}
+
 /// Receipts as they are stored, in about 12 bytes each and 35 for the run.
 #[derive(Serialize, Deserialize)]
 struct Run {
@@ -68,8 +77,8 @@ fn path(number: u64) -> String {
     format!("{DIR}/{number:016x}")
 }
 
-fn numbers(disk: &dyn Disk) -> Vec<u64> {
-    disk.list(DIR).unwrap_or_default().iter().filter_map(|name| u64::from_str_radix(name, 16).ok()).collect()
+fn numbers(disk: &dyn Disk) -> io::Result<Vec<u64>> {
+    Ok(disk.list(DIR)?.iter().filter_map(|name| u64::from_str_radix(name, 16).ok()).collect())
 }
 
 /// Those before the first damage.
@@ -103,8 +112,16 @@ struct Head {
     /// With its length. As in the log, no file is written again after a restart or a failure.
     file: Option<(Arc<dyn File>, u64)>,
     next: u64,
-    unsynced: Option<Arc<dyn File>>,
-    has_new_name: bool,
+    unsynced: Unsynced,
+    /// Those that have been written, until a sync has succeeded. One that fails may have dropped their pages.
+    written: Vec<Receipt>,
+}
+
+#[derive(Default)]
+struct Unsynced {
+    files: Vec<Arc<dyn File>>,
+    /// The numbers of the files that were made since the last sync.
+    names: Vec<u64>,
 }
 
 #[derive(Default)]
@@ -120,7 +137,7 @@ impl Book {
     /// Fails if a file is of another version.
     pub fn open(disk: &dyn Disk) -> Result<Book, StoreError> {
         SINCE.check(disk)?;
-        let numbers = numbers(disk);
+        let numbers = numbers(disk)?;
         for &number in &numbers {
             if let Err(Unreadable::Undecodable(why)) = read(disk, number) {
                 return Err(StoreError::Undecodable(why.in_file(&path(number))));
@@ -144,18 +161,23 @@ impl Head {
         self.next - 1
     }
 
-    fn write(&mut self, disk: &dyn Disk, receipts: &[Receipt]) -> Result<(), StoreError> {
+    fn write(&mut self, disk: &dyn Disk, receipts: &[Receipt], purpose: Purpose) -> Result<(), StoreError> {
         let bytes = encode(receipts);
         let (file, len) = match self.file.take() {
             Some(open) => open,
             None => {
-                Purpose::Upkeep.check(disk, bytes.len())?;
-                self.has_new_name = true;
-                (disk.create(&path(self.take_number()))?, 0)
+                purpose.check(disk, bytes.len())?;
+                let number = self.take_number();
+                let file = disk.create(&path(number))?;
+                self.unsynced.names.push(number);
+                (file, 0)
             }
         };
-        Purpose::Upkeep.write(disk, &*file, &bytes, len)?;
-        self.unsynced = Some(file.clone());
+        purpose.write(disk, &*file, &bytes, len)?;
+        if !self.unsynced.files.last().is_some_and(|last| Arc::ptr_eq(last, &file)) {
+            self.unsynced.files.push(file.clone());
+        }
+        self.written.extend(receipts);
         self.file = Some((file, len + bytes.len() as u64));
         Ok(())
     }
@@ -169,8 +191,13 @@ impl Book {
         waiting.receipts.extend(receipts.into_iter().take(room));
     }
 
+    /// Like [`Book::add`], but it takes all, since their segment goes after the next sync.
+    pub fn add_logged(&self, receipts: impl IntoIterator<Item = Receipt>) {
+        self.waiting.lock().receipts.extend(receipts);
+    }
+
     /// After a failure the receipts go on waiting.
-    fn write(&self, disk: &dyn Disk) -> Result<(), StoreError> {
+    fn write(&self, disk: &dyn Disk, purpose: Purpose) -> Result<(), StoreError> {
         let mut head = self.head.lock();
         let (receipts, waiters) = {
             let mut waiting = self.waiting.lock();
@@ -179,7 +206,7 @@ impl Book {
         if receipts.is_empty() {
             return Ok(());
         }
-        let written = head.write(disk, &receipts);
+        let written = head.write(disk, &receipts, purpose);
         let mut waiting = self.waiting.lock();
         waiting.has_failed = written.is_err();
         written.inspect_err(|_| waiting.receipts.extend(receipts))?;
@@ -187,27 +214,38 @@ impl Book {
         Ok(())
     }
 
-    /// With `closes`, later receipts go to another file. No writing waits for the sync.
-    fn sync_written(&self, disk: &dyn Disk, closes: bool) -> Result<(), StoreError> {
-        let _alone = self.syncing.lock();
-        let (file, has_new_name) = {
+    /// With `closes`, later receipts go to another file. No writing waits for the sync. After a failure they wait to be written anew.
+    fn sync_written(&self, _alone: &MutexGuard<()>, disk: &dyn Disk, closes: bool) -> Result<(), StoreError> {
+        let (Unsynced { files, names }, count) = {
             let mut head = self.head.lock();
             head.file.take_if(|_| closes);
-            (head.unsynced.take(), std::mem::take(&mut head.has_new_name))
+            (std::mem::take(&mut head.unsynced), head.written.len())
         };
-        file.map_or(Ok(()), |file| file.sync())?;
-        Ok(if has_new_name { disk.sync_dir(DIR) } else { Ok(()) }?)
+        let synced = files.iter().try_for_each(|file| file.sync());
+        let synced = synced.and_then(|()| if names.is_empty() { Ok(()) } else { disk.sync_dir(DIR) });
+        let mut head = self.head.lock();
+        if synced.is_ok() {
+            head.written.drain(..count);
+        } else {
+            head.file = None;
+            self.waiting.lock().receipts.append(&mut head.written);
+            drop(head);
+            // Or a disk that syncs nothing would get one more copy each second.
+            names.into_iter().for_each(|number| _ = disk.remove(&path(number)));
+        }
+        Ok(synced?)
     }
 
     /// Makes all that have been added durable.
-    pub fn sync(&self, disk: &dyn Disk) -> Result<(), StoreError> {
-        self.write(disk)?;
-        self.sync_written(disk, false)
+    pub fn sync(&self, disk: &dyn Disk, purpose: Purpose) -> Result<(), StoreError> {
+        // Or another's sync could fail in between, and this one find nothing left to do.
+        let alone = self.syncing.lock();
+        self.write(disk, purpose).and(self.sync_written(&alone, disk, false))
     }
 
     fn is_synced(&self) -> bool {
         let alone = self.syncing.try_lock();
-        let is_idle = |head: &Head| head.unsynced.is_none() && self.waiting.lock().receipts.is_empty();
+        let is_idle = |head: &Head| head.written.is_empty() && self.waiting.lock().receipts.is_empty();
         alone.is_some() && self.head.try_lock().is_some_and(|head| is_idle(&head))
     }
 }
@@ -215,10 +253,10 @@ impl Book {
 impl Shared {
     fn merge_receipts(&self, spared: Spared<impl Fn(&Receipt) -> bool>) -> Result<(), StoreError> {
         let (mut young, disk) = (self.book.young.lock(), &**self.host.disk());
-        self.book.sync_written(disk, true)?;
+        self.book.sync_written(&self.book.syncing.lock(), disk, true)?;
         let first = if spared.of_earlier_processes { self.book.first_own } else { 0 };
         let old = first..std::mem::replace(&mut *young, self.book.head.lock().next);
-        let old = Vec::from_iter(numbers(disk).into_iter().filter(|number| old.contains(number)));
+        let old = Vec::from_iter(numbers(disk)?.into_iter().filter(|number| old.contains(number)));
         let Some(&last) = old.last() else { return Ok(()) };
         let Some(logged) = self.log.lock().appends() else { return Ok(()) };
         let logged = BTreeSet::from_iter(logged);
@@ -299,7 +337,8 @@ impl Store {
     async fn write_receipts(self) {
         loop {
             let shared = self.0.clone();
-            let written = self.0.host.blocking(move || shared.book.write(&**shared.host.disk())).await;
+            let written =
+                self.0.host.blocking(move || shared.book.write(&**shared.host.disk(), Purpose::Upkeep)).await;
             let mut waiting = self.0.book.waiting.lock();
             let written = written.inspect_err(|error| tracing::debug!(%error, "cannot write receipts"));
             if written.is_err() || waiting.receipts.is_empty() {
@@ -316,29 +355,40 @@ impl Store {
             return Ok(());
         }
         let shared = self.0.clone();
-        self.0.host.blocking(move || shared.book.sync(&**shared.host.disk())).await
+        self.0.host.blocking(move || shared.book.sync(&**shared.host.disk(), Purpose::Upkeep)).await
     }
 
     /// An append may have several.
-    pub async fn receipts(&self, wanted: impl Fn(&Receipt) -> bool + Send + 'static) -> Vec<Receipt> {
+    pub async fn receipts(&self, wanted: impl Fn(&Receipt) -> bool + Send + 'static) -> Readable {
         let shared = self.0.clone();
         let find = move || {
+            if shared.index.lock().has_unread {
+                shared.read_log_again();
+            }
+            let mut are_all = !shared.index.lock().has_unread;
             let (_unmerged, disk) = (shared.book.young.lock(), &**shared.host.disk());
-            let waiting = {
-                let _unwritten = shared.book.head.lock();
-                shared.book.waiting.lock().receipts.clone()
+            let unsynced = {
+                let head = shared.book.head.lock();
+                [&head.written[..], &shared.book.waiting.lock().receipts].concat()
             };
-            let stored = numbers(disk).into_iter().flat_map(|number| read(disk, number).unwrap_or_default());
-            stored.chain(waiting).filter(wanted).collect()
+            let numbers = numbers(disk).inspect_err(|_| are_all = false).unwrap_or_default();
+            let stored = numbers.into_iter().flat_map(|number| {
+                read(disk, number)
+                    .inspect_err(|why| are_all &= *why != Unreadable::Failed)
+                    .unwrap_or_default()
+            });
+            let receipts = stored.chain(unsynced).filter(wanted).collect();
+            Readable { receipts, are_all }
         };
         self.0.host.blocking(find).await
     }
 
     /// For each leader that was [heard](Receipt::heard), the receipt with the highest snapshot.
-    pub async fn last_receipted(&self) -> Vec<Receipt> {
-        let mut all = self.receipts(|_| true).await;
-        all.sort_by_key(|it| it.snapshot);
-        BTreeMap::from_iter(all.into_iter().map(|it| (it.heard.writer(), it))).into_values().collect()
+    pub async fn last_receipted(&self) -> Readable {
+        let Readable { mut receipts, are_all } = self.receipts(|_| true).await;
+        receipts.sort_by_key(|it| it.snapshot);
+        let last = BTreeMap::from_iter(receipts.into_iter().map(|it| (it.heard.writer(), it)));
+        Readable { receipts: last.into_values().collect(), are_all }
     }
 
     /// Forgets the receipts that were noted before the last call, unless the log has a piece of their append, dead or alive.

@@ -21,6 +21,8 @@ pub enum Purpose {
     Repair,
     /// Writing a segment's live records again, which frees more than it takes.
     Compaction,
+    /// The few bytes without which a segment may not be deleted. They may take the catalog's room, since that gains by it.
+    Freeing,
 }
 
 impl Purpose {
@@ -31,6 +33,7 @@ impl Purpose {
             Purpose::Upkeep => 32,
             Purpose::Repair => 24,
             Purpose::Compaction => CATALOG_MIB,
+            Purpose::Freeing => 0,
         };
         if disk.free_bytes()? < (mib << 20) + bytes as u64 { Err(StoreError::Full) } else { Ok(()) }
     }

@@ -145,7 +145,7 @@ impl Shared {
         Ok(records.iter().try_for_each(|record| record.bytes().map(drop))?)
     }
 
-    fn read_log_again(&self) {
+    pub(crate) fn read_log_again(&self) {
         let mut log = self.log.lock();
         if let Err(error) = log.read_on(|record| self.index.lock().stage(record)) {
             _ = self.undecodable.set(error);

@@ -161,6 +161,13 @@ impl Peer {
             + usize::from(store.loose_pieces().iter().any(|piece| doubt.suspects(view, piece.append)))
     }
 
+    /// Whether a receipt here may be the last of rows that the voters forgot. Only a member has one, and it has the rows too.
+    pub(super) fn may_need_own_receipts(&self, view: &View) -> bool {
+        let doubt = &self.0.doubt;
+        view.sight().blackout > doubt.vouched_until
+            && (!*doubt.is_set_aside.borrow() || self.count_suspects(view) > 0)
+    }
+
     /// Tells for a note's path whether it may speak of suspect rows.
     pub(super) fn suspect_notes(&self, view: &View) -> impl Fn(&str) -> bool {
         let has_suspects = self.standing(view) != Standing::Member && self.count_suspects(view) > 0;

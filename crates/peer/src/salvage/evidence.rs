@@ -2,6 +2,8 @@
 //!
 //! The alarm then needs no voter to remember. A receipt shows such a commit, and so does a fragment whose id the catalog has passed
 //! over. A receipt may outlast the alarm that it raised, so the peer notes which it has reported.
+//!
+//! Receipts that cannot be read are tried again. A peer that has rows in doubt meanwhile tells nobody that all is well.
 
 use std::io;
 use std::ops::Range;
@@ -13,14 +15,15 @@ use format::{Kind, files};
 use host::Disk;
 use layout::log::EntryId;
 use recovery::Evidence;
-use store::Receipt;
-use tokio::time::sleep;
+use store::{Readable, Receipt};
+use tokio::time::{sleep, timeout};
 
 use crate::Peer;
 
 /// The [`Receipt::heard`] of those. Each stands for all receipts of its leader, who writes no more.
 const FILE: Kind<EntryId> = Kind::first("recovery/reported", 23);
 const RETRY: Duration = Duration::from_millis(200);
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 
 pub(super) fn load(disk: &dyn Disk) -> io::Result<Vec<EntryId>> {
     Ok(files::parse(&files::read_bytes(disk, FILE.name).unwrap_or_default(), FILE)?.records)
@@ -29,23 +32,36 @@ pub(super) fn load(disk: &dyn Disk) -> io::Result<Vec<EntryId>> {
 impl Peer {
     pub(super) async fn examine_evidence(self) {
         let (catalog, mut views) = (&self.0.catalog, self.0.catalog.watch());
-        let mut view = catalog.placed().await;
+        let (mut view, mut pause) = (catalog.placed().await, RETRY);
         loop {
             let blackout = view.sight().blackout;
-            let lost = self.raise_what_is_shown(view).await;
-            *self.0.doubt.examined.lock() = Some(blackout);
+            let Readable { receipts, are_all } = self.0.store.last_receipted().await;
+            let lost = self.raise_what_is_shown(view, receipts).await;
+            if are_all || !self.may_need_own_receipts(&catalog.view()) {
+                *self.0.doubt.examined.lock() = Some(blackout);
+            }
             if !lost.is_empty() {
                 self.note_reported(lost).await;
             }
-            let next = views.wait_for(|view| view.sight().blackout > blackout).await;
-            let Ok(next) = next.map(|view| view.clone()) else { return };
-            view = next;
+            let next = views.wait_for(|view| view.sight().blackout > blackout);
+            if are_all {
+                let Ok(_) = next.await else { return };
+                pause = RETRY;
+            } else {
+                if pause == RETRY {
+                    tracing::warn!(
+                        "a file in receipts/ or log/ cannot be read; appends that a blackout cut short may be kept until it can, or is deleted"
+                    );
+                }
+                _ = timeout(pause, next).await;
+                pause = LONGEST_PAUSE.min(pause * 5 / 4);
+            }
+            view = catalog.view();
         }
     }
 
     /// Returns the receipts for which it has raised the alarm.
-    async fn raise_what_is_shown(&self, view: Arc<View>) -> Vec<Receipt> {
-        let mut receipts = self.0.store.last_receipted().await;
+    async fn raise_what_is_shown(&self, view: Arc<View>, mut receipts: Vec<Receipt>) -> Vec<Receipt> {
         let reported = self.0.doubt.reported.lock().clone();
         receipts.retain(|it| reported.iter().all(|other| other.writer() != it.heard.writer()));
         receipts.retain(|it| view.has_forgotten_commit(it.heard, it.snapshot));

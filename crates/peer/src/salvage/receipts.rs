@@ -275,7 +275,8 @@ impl Peer {
         self.0.net.serve(move |_, TellReceipts(appends)| {
             let store = store.clone();
             async move {
-                let receipts = store.receipts(move |it| appends.contains(&it.append)).await;
+                // One that cannot be read only makes rows uncertain, and those are kept. No search waits for a bad disk.
+                let receipts = store.receipts(move |it| appends.contains(&it.append)).await.receipts;
                 Told { since: store.receipts_since().await, receipts }
             }
         });

@@ -86,7 +86,7 @@ impl Peer {
     pub(super) async fn must_keep_replies(&self) -> bool {
         let are_own = are_with_writers(&self.0.catalog.view());
         are_own
-            && !self.0.store.receipts(|it| it.source == Source::Reply).await.is_empty()
+            && !self.0.store.receipts(|it| it.source == Source::Reply).await.receipts.is_empty()
             && self.fresh_view().await.is_err()
     }
 

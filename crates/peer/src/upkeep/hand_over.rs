@@ -121,7 +121,8 @@ impl Peer {
             let is_replacement = self.slot_in(&view, stripe.group).is_some();
             self.0.store.check_room_to_install(is_replacement).await.ok()?;
             let _arrival = self.make_way_for_fragment(offer.slot, is_replacement).await.ok()?;
-            self.take_over(stripe, whole).await.ok()?;
+            let own = store::Replaceable::made_without_it(&whole);
+            self.take_over(stripe, whole, Some(own)).await.ok()?;
             self.0.metrics.fragments_repaired.inc();
         }
         Some(self.holds(stripe, offer.slot))

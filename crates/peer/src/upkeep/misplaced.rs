@@ -3,14 +3,14 @@
 //! Since a peer can [vacate](super::vacate) a slot, its view and its disk may disagree in either direction. If the view is old, as
 //! after a restart, the fragment is the one that the stripe counts on. If the disk is old, or `recover` has taken the catalog
 //! back, the fragment is *misplaced*, and may be the only one of its slot. So the store replaces another slot only if that is
-//! [`store::Replaceable`], only the latest view may ask for that, and a misplaced fragment goes to its slot's member.
+//! [`Replaceable`], only the latest view may ask for that, and a misplaced fragment goes to its slot's member.
 
 use std::time::Duration;
 
 use catalog::{CellId, Stripe, View};
 use layout::{Slot, StripeId};
 use recovery::{Clearance, HeldStripe, Need};
-use store::Whole;
+use store::{Replaceable, Whole};
 use tokio::time::{sleep, timeout};
 
 use super::hand_over::{LONGEST_HAND_OVER, Offer, members_in};
@@ -33,7 +33,13 @@ impl Peer {
 
     /// Publishes a fragment of this peer's slot. Members may hold each other's slots, so none can wait to be rid of a
     /// misplaced one first. That is kept on the disk as *displaced*, until its member has it.
-    pub(super) async fn take_over(&self, stripe: &Stripe, whole: Whole) -> Result<(), ChoreError> {
+    /// `own` lets a rotten fragment of the same slot make room.
+    pub(super) async fn take_over(
+        &self,
+        stripe: &Stripe,
+        whole: Whole,
+        own: Option<Replaceable>,
+    ) -> Result<(), ChoreError> {
         let (store, name) = (&self.0.store, stripe.name());
         let replaceable = match self.misplaced_slot(stripe.id, whole.slot).await? {
             Some(slot) => store.displace(&name, slot).await?,
@@ -42,7 +48,7 @@ impl Peer {
         if replaceable.is_some() {
             self.0.has_displaced.notify_one();
         }
-        Ok(store.install_over(whole, replaceable).await?)
+        Ok(store.install_over(whole, replaceable.or(own)).await?)
     }
 
     pub(super) async fn pass_on_displaced(self) {

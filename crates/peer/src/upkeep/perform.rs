@@ -228,7 +228,7 @@ impl Peer {
         let arrival = self.make_way_for_fragment(slot, is_replacement).await?;
         // There may be ten only with the fragments that have arrived, and the move waits for this one.
         let next = stripe.moving_to.filter(|_| !stripe.arrived.is_empty()).map(scan_of);
-        let whole = match (self.rebuild(view, &scan, slot).await, next) {
+        let (whole, own) = match (self.rebuild(view, &scan, slot).await, next) {
             (Err(_), Some(next)) => self.rebuild(view, &next, slot).await?,
             (whole, _) => whole?,
         };
@@ -238,7 +238,7 @@ impl Peer {
             Some(Replaceable::cleared(self.clear(view, self.facts_of_stripe(view, stripe.id)).ok()?, slot))
         };
         match misplaced.filter(|_| is_handed_over).and_then(replaceable) {
-            None => self.take_over(stripe, whole).await?,
+            None => self.take_over(stripe, whole, own).await?,
             needless => self.0.store.install_over(whole, needless).await?,
         }
         drop(arrival);
@@ -252,11 +252,23 @@ impl Peer {
         Ok(())
     }
 
-    async fn rebuild(&self, view: &View, from: &Scan, slot: Slot) -> Result<Whole, ReadError> {
+    /// What is mended from scraps may rest on the sound parts of this peer's own copy, so that is not replaceable then.
+    async fn rebuild(
+        &self,
+        view: &View,
+        from: &Scan,
+        slot: Slot,
+    ) -> Result<(Whole, Option<Replaceable>), ReadError> {
         let up = from.members.iter().filter(|&&member| view.is_up(member)).count();
         match self.0.reader.rebuild_fragment(from, slot).await {
-            Err(ReadError::TooFew { .. }) if up >= DATA => self.0.reader.mend_fragment(from, slot).await,
-            whole => whole,
+            Err(ReadError::TooFew { .. }) if up >= DATA => {
+                Ok((self.0.reader.mend_fragment(from, slot).await?, None))
+            }
+            Err(error) => Err(error),
+            Ok(whole) => {
+                let own = Replaceable::made_without_it(&whole);
+                Ok((whole, Some(own)))
+            }
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, Ordering};
 
 use host::{Disk, File, Host, LocalMachine, Tcp};
 use parking_lot::Mutex;
@@ -31,13 +31,19 @@ pub struct Inode {
 pub struct MemoryDisk {
     pub names: Mutex<BTreeMap<String, Arc<Inode>>>,
     synced_names: Mutex<BTreeMap<String, Arc<Inode>>>,
+    pub free_bytes: AtomicU64,
     fuse: Fuse,
 }
 
 impl MemoryDisk {
     pub fn new() -> Arc<MemoryDisk> {
         let fuse = Fuse(Arc::new(i64::MAX.into()));
-        Arc::new(MemoryDisk { names: Mutex::default(), synced_names: Mutex::default(), fuse })
+        Arc::new(MemoryDisk {
+            names: Mutex::default(),
+            synced_names: Mutex::default(),
+            free_bytes: u64::MAX.into(),
+            fuse,
+        })
     }
 
     pub fn host(self: &Arc<Self>) -> Host {
@@ -129,7 +135,7 @@ impl Disk for MemoryDisk {
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
-        Ok(u64::MAX)
+        Ok(self.free_bytes.load(Ordering::Relaxed))
     }
 }
 

@@ -15,7 +15,7 @@ mod versions;
 
 use layout::{ColumnId, Digest, Lane, Slot, Snapshot, StripeName};
 use pack::{Packed, Selection};
-use shardcount_store::{FragmentError, Store, StoreError};
+use shardcount_store::{FragmentError, Replaceable, Store, StoreError};
 
 use crate::disk::MemoryDisk;
 use crate::sample::Sample;
@@ -220,6 +220,26 @@ async fn a_scrub_finds_a_missing_file_and_only_the_true_fragment_replaces_it() {
     }
     store.install(whole).await.unwrap();
     sample.read(&store, SIZES.len()).unwrap();
+}
+
+#[tokio::test]
+async fn a_full_disk_lets_a_rotten_fragment_go_first_only_if_others_have_all_of_it() {
+    let (disk, sample) = (MemoryDisk::new(), Sample::new(1, 3, &SIZES));
+    let (store, name) = (open(&disk).await, sample.name());
+    sample.commit(&store).await;
+    store.seal(&name).await.unwrap();
+    let whole = store.fragment(&name).unwrap().whole().unwrap();
+    *disk.names.lock()[&format!("fragments/{}", name.id)].written.lock().last_mut().unwrap() ^= 1;
+    assert_eq!(store.verify(name.id).await, Err(FragmentError::Corrupt));
+
+    // This disk gains no room by a removal, so nothing is written after it.
+    let bytes = disk.bytes_under("fragments");
+    disk.free_bytes.store((24 << 20) + 100, std::sync::atomic::Ordering::Relaxed);
+    assert_eq!(store.install(whole.clone()).await, Err(StoreError::Full));
+    assert_eq!(disk.bytes_under("fragments"), bytes);
+    let own = Replaceable::made_without_it(&whole);
+    assert_eq!(store.install_over(whole, Some(own)).await, Err(StoreError::Full));
+    assert_eq!(disk.bytes_under("fragments"), 0);
 }
 
 #[tokio::test]

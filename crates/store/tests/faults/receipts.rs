@@ -1,8 +1,10 @@
 //! What a peer has heard of commits.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use layout::log::{EntryId, Leader, Process};
 use layout::{AppendId, Snapshot};
-use shardcount_store::{Receipt, Source, Spared, Store};
+use shardcount_store::{Readable, Receipt, Source, Spared, Store};
 
 use crate::disk::MemoryDisk;
 use crate::open;
@@ -14,7 +16,7 @@ fn receipt(append: AppendId, term: u64, index: u64) -> Receipt {
 }
 
 async fn all(store: &Store) -> Vec<Receipt> {
-    let mut all = store.receipts(|_| true).await;
+    let mut all = store.receipts(|_| true).await.receipts;
     all.sort_by_key(|it| it.snapshot);
     all.dedup();
     all
@@ -35,7 +37,7 @@ async fn synced_receipts_outlast_the_power_and_the_last_of_each_leader_is_told()
     for torn in [false, true] {
         let store = open(&disk.after_power_loss(torn)).await;
         assert_eq!(all(&store).await, noted);
-        assert_eq!(store.last_receipted().await, noted[1..]);
+        assert_eq!(store.last_receipted().await.receipts, noted[1..]);
     }
 }
 
@@ -108,6 +110,51 @@ async fn a_receipt_that_was_put_outlasts_the_power_and_its_segment_wherever_that
             break;
         }
         assert!(steps < 100, "a segment with nothing but receipts is never freed");
+    }
+}
+
+#[tokio::test]
+async fn it_outlasts_them_too_if_the_disk_fails_only_for_a_while() {
+    let noted = [1, 2].map(|it| receipt(AppendId(it), 1, it));
+    for steps in 0..12 {
+        let disk = MemoryDisk::new();
+        let store = open(&disk).await;
+        store.put_receipts(noted[..1].to_vec()).await.unwrap();
+        assert!(store.write_receipt(noted[1]).await);
+        disk.fail_after(steps);
+        _ = store.sync_receipts().await;
+        disk.fail_after(i64::MAX);
+        store.tidy().await.unwrap();
+        assert_eq!(disk.bytes_under("log"), 0);
+        assert_eq!(all(&open(&disk.after_power_loss(false)).await).await, noted, "after {steps} steps");
+    }
+}
+
+#[tokio::test]
+async fn a_full_disk_frees_a_segment_and_keeps_its_receipts() {
+    let (disk, noted) = (MemoryDisk::new(), receipt(AppendId(1), 1, 5));
+    let store = open(&disk).await;
+    store.put_receipts(vec![noted]).await.unwrap();
+    disk.free_bytes.store(1 << 20, Relaxed);
+    store.tidy().await.unwrap();
+    assert_eq!(disk.bytes_under("log"), 0);
+    assert_eq!(all(&open(&disk.after_power_loss(false)).await).await, [noted]);
+}
+
+#[tokio::test]
+async fn receipts_that_cannot_be_read_are_not_taken_to_be_none() {
+    for is_in_the_log in [false, true] {
+        let (disk, noted) = (MemoryDisk::new(), receipt(AppendId(1), 1, 5));
+        let store = open(&disk).await;
+        store.put_receipts(vec![noted]).await.unwrap();
+        if !is_in_the_log {
+            store.tidy().await.unwrap();
+        }
+        disk.fail_reads(true);
+        let store = open(&disk).await;
+        assert_eq!(store.last_receipted().await, Readable { receipts: vec![], are_all: false });
+        disk.fail_reads(false);
+        assert_eq!(store.last_receipted().await, Readable { receipts: vec![noted], are_all: true });
     }
 }
 

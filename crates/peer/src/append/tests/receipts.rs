@@ -38,7 +38,7 @@ impl Cluster {
         };
         let mut keepers = BTreeSet::new();
         for peer in &self.peers {
-            keepers.extend(peer.0.store.receipts(is_its).await.first().map(|_| peer.id()));
+            keepers.extend(peer.0.store.receipts(is_its).await.receipts.first().map(|_| peer.id()));
         }
         assert!(keepers.iter().all(|keeper| view.group(stripe.group).unwrap().members.contains(keeper)));
         keepers
