@@ -61,7 +61,7 @@ impl Planner {
     ) -> Vec<Command> {
         let steps = view.rebalance(unsteady, settings);
         if steps.is_empty() {
-            self.uneven.take_if(|_| view.moving_stripes().len() == 0);
+            self.uneven.take_if(|_| !view.has_moves_to_await());
             return steps;
         }
         if now - *self.uneven.get_or_insert(now) >= REBALANCE_AFTER { steps } else { Vec::new() }

@@ -5,6 +5,7 @@
 //! full home to a lighter one, which copies 14.
 //!
 //! Nothing needs either, so both wait until the cell has no other moves, and neither spends the peers that repair needs.
+//! They neither move nor wait for a stripe that [is only searched](View::is_only_searched), of which too little may be left to move.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,7 +25,7 @@ const MOST_MOVES: usize = 128;
 impl View {
     /// The next steps towards even loads. Nobody in `without` is given anything.
     pub fn rebalance(&self, without: &[PeerId], settings: &Settings) -> Vec<Command> {
-        if self.moving_stripes().len() > 0 {
+        if self.has_moves_to_await() {
             return Vec::new();
         }
         let loads = self.loads(settings);
@@ -43,10 +44,20 @@ impl View {
         }
     }
 
+    pub fn has_moves_to_await(&self) -> bool {
+        self.moving_stripes().any(|stripe| !self.is_only_searched(stripe))
+    }
+
+    /// Whether the closed group lasts only for as long as a search.
+    fn is_left_to_a_search(&self, group: &Group) -> bool {
+        let mut stripes = self.cohorts_in(group.id).flat_map(|cohort| cohort.stripes()).peekable();
+        self.salvage().is_some() && stripes.peek().is_some() && stripes.all(|it| self.is_only_searched(&it))
+    }
+
     /// A peer that stores two slots has to check every piece. So one that has a slot already is given another only as
     /// the `last_resort`, for a peer that is too full.
     fn hand_over_slot(&self, without: &[PeerId], loads: &Loads, last_resort: bool) -> Option<Command> {
-        if self.groups().any(|group| !group.open) {
+        if self.groups().any(|group| !group.open && !self.is_left_to_a_search(group)) {
             return None;
         }
         let takers: Vec<&PeerInfo> = self
@@ -155,7 +166,9 @@ impl View {
         let folded = folded.map(|(stripe, pile)| (StripeRef::Folded(stripe), usize::MAX - pile.0 as usize));
         let loose = self.holdings.stripes.cohorts_in(group.id).zip(0..);
         let numbered = loose.flat_map(|(it, number)| it.stripes().zip(repeat(number))).chain(folded);
-        let mut stripes = Vec::from_iter(numbered.filter(|(stripe, _)| stripe.is_sealed()));
+        let mut stripes = Vec::from_iter(
+            numbered.filter(|(stripe, _)| stripe.is_sealed() && !self.is_only_searched(stripe)),
+        );
         stripes.sort_by_cached_key(|(stripe, _)| xxh3_64(&stripe.id.0.to_le_bytes()));
         stripes
     }

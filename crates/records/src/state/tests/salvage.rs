@@ -220,6 +220,37 @@ fn no_purge_takes_a_stripe_that_has_yet_to_be_searched() {
 }
 
 #[test]
+fn no_rebalancing_waits_for_the_move_of_a_purged_stripe() {
+    let mut script = Script::small(14);
+    script.state.common.gate.floor = format::V3;
+    let (home, table) = (script.home().id, script.table);
+    script.append(home, 40, None);
+    let purged = script.stripe().id;
+    script.recover();
+    script.find_nothing(Remainder { unreadable_rows: 60, ..Remainder::default() });
+    script.run(Command::DropTable { table, cascade: false, to_trash: false });
+    script.join(14..15, |peer| peer);
+    let next = script.relocate(purged, &[PeerId(0)]);
+    assert_eq!(script.followed.stripe(purged).unwrap().moving_to, Some(next));
+
+    let columns = ["a", "b"].map(|name| (name.to_owned(), Type::Int, true));
+    let schema = Box::new(Schema::new(columns.to_vec(), None, Vec::new()).unwrap());
+    let Outcome::Table(table) = script.run(Command::CreateTable { name: "u".into(), schema }) else {
+        panic!()
+    };
+    script.table = table;
+    for _ in 0..200 {
+        script.append(next, 100, None);
+    }
+    for stripe in Vec::from_iter(script.followed.stripes(table).map(|stripe| stripe.id)) {
+        script.report(stripe, next, 0..14);
+    }
+    script.join(15..40, |peer| peer);
+    script.regroup(&[]);
+    assert!(!script.followed.rebalance(&[], &script.state.settings).is_empty());
+}
+
+#[test]
 fn from_version_5_a_purge_of_everything_spares_a_search_that_was_open_at_its_date() {
     for (floor, spared) in [(format::V4, vec![]), (format::V5, vec![60])] {
         let mut script = Script::small(14);
