@@ -363,6 +363,7 @@ impl Site {
         zone: Option<&FailureZone>,
     ) -> anyhow::Result<Vec<Self>> {
         let ports = u32::from(peers.get()) * u32::from(PORTS_A_PEER);
+        ensure!(first_port > 0, "no peer can be reached at port 0");
         ensure!(u32::from(first_port) + ports <= 1 << 16, "the ports run out; lower --first-port");
         let site = |nth| Self {
             first: SocketAddr::new(machine, first_port + nth * PORTS_A_PEER),
@@ -483,6 +484,11 @@ impl ConfigDir {
         write_secret(&self.0.join(ISSUED), &end)?;
         turn.sync_all()?;
         Ok((first..end).map(PeerId).collect())
+    }
+
+    /// The least id that this directory has not given out.
+    pub fn first_unissued(&self) -> anyhow::Result<PeerId> {
+        self.secret(ISSUED).map(PeerId)
     }
 
     /// Makes the files of these peers, with the settings of the first peer that is still here. It keeps no copy.

@@ -86,6 +86,15 @@ pub fn run(Args { peers, dir, out, data }: Args) -> anyhow::Result<()> {
         files.len(),
         out.0.display()
     );
+    // The directory may be a copy from before they came, so this is no error.
+    let unknown =
+        ids.iter().filter(|&&id| authority.first_unissued().is_ok_and(|first| first <= id)).join(", ");
+    if !unknown.is_empty() {
+        eprintln!(
+            "{} has never given out {unknown}. Check the names, unless it is a copy from before those peers came.",
+            dir.display()
+        );
+    }
     Ok(())
 }
 
