@@ -25,7 +25,7 @@ Any peer also tells one with an empty disk: a tester of 1610 lost the rows in on
 
 **The command.** `shardcount restore` begins a new [incarnation](../incarnations.md), and no message of a peer that it left out reaches the others. With it, both cases that were left keep their rows.
 
-**The limit.** Without the command, a peer that was paused or cut off during a `recover`, and left out of a later restore, takes the cluster back to that recovery when it returns. So can one that was stopped, if other peers that were left out know of that recovery too, or if it starts in a blackout beside peers with empty disks. The rows since the restore go to the trash.
+**The limit.** Without the command, a peer that was paused or cut off during a `recover`, and left out of a later restore, takes the cluster back to that recovery when it returns. So can one that was stopped, if other peers that were left out know of that recovery too, or if it starts in a blackout beside peers with empty disks. The rows since the restore go to the trash, with [the alarm](3009-status-hid-the-alarm.md) if the clocks allow.
 Over four disks have then gone back, and they hold no trace of what followed the copies. To them the late peer is the winner of a `recover` that they have yet to hear of, whom they must follow. The safest default is the checks above, which stay.
 
 **An attempt to refute it.** A second reader tried the rule that ended [1780](1780-restore-on-a-later-directory.md), which follows only what five logs have. Without the command it would also overrule every real `recover` whose log is still on under five peers,

@@ -1,11 +1,20 @@
 # 3009. Lost commits raised no alarm, or one that most peers did not show
 
-**Partly fixed.** An independent tester of the operator's tools had a peer without a vote raise the alarm. At the other 17 peers `catalog.lost_snapshot` was `null`. A review also found that no alarm is raised in the limit 1400.
+**Fixed.** An independent tester of the operator's tools had a peer without a vote raise the alarm. At the other 17 peers `catalog.lost_snapshot` was `null`. A review also found that no alarm is raised in the limit 1400.
 
 **Cause.** The alarm was a flag in the process that raised it, and status asked only the voters. So did the metric on which the alert rests, which vanished with that process.
 
 **Fix.** Status and the metric of every peer also go by the catalog's own record of the alarm (`View::alarmed_at`).
 
-**Open.** Copies are put back without `restore`, and a peer that was paused in an undone `recover` takes the cluster back to that recovery. The rows since go to the trash, and status says that expiry is held since a recovery, but `lost_snapshot` stays `null`. To the other peers that is a `recover` like any other. They would have to know that their commits came after the command, and no fix for that has been tried.
+**The undone `recover`.** Copies are put back without `restore`, and a peer that was paused in an undone `recover` takes the cluster back to that recovery. The rows since went to the trash, and `lost_snapshot` stayed `null`.
+To the other peers that was a `recover` like any other. What differs is the order: they had served after the command.
 
-**Test.** `recovery/test_alarm_of_a_peer_without_a_vote.py`. The open part: `recovery/test_alarm_after_an_undone_recover.py`.
+Each leap of the numbers has its proposer's time, and so has a recovery. A voter now notes the last leap after which the arbiters have confirmed a read. If a recovery lacks that leap and is older, it raises the alarm (`peer::salvage::overruled`).
+The note is on its disk, since the peer may also return in a blackout. Only a confirmed read counts: voters that were rightly given up can still commit a leap among themselves.
+
+An identity was sought first. The arbiters that took the claim have forgotten it, and the late peer knows their processes only in its memory, so that would have covered a pause alone. Over four disks have gone back, and nothing but clocks links the two histories.
+A wrong clock deletes nothing here. It can raise the alarm after a rightful `recover` whose lost end has a blackout, or miss it. That is part of the limit [1400](1400-late-voter-of-an-undone-recovery.md).
+
+**Cost.** One read and one small file on each voter after each blackout, once version 5 is final.
+
+**Tests.** `recovery/test_alarm_of_a_peer_without_a_vote.py` and `recovery/test_alarm_after_an_undone_recover.py`.

@@ -86,6 +86,12 @@ impl Breaks {
         self.leaps().next().unwrap_or_default().offset
     }
 
+    /// When the leap at this place was made, by its proposer's clock. If that was of no use, the time means nothing.
+    pub fn time_of_leap(&self, at: Snapshot) -> Option<Duration> {
+        let ticks = self.leaps().find(|it| it.at == at)?.offset.checked_sub(self.lead_at(at))?;
+        Some(Duration::from_millis(ticks / TICKS_PER_MILLISECOND))
+    }
+
     /// The offset for a leap at `since_1970`. If the clock is of no use, `chance` tells two restores of one backup apart.
     pub fn next_offset(&self, since_1970: Duration, chance: u64) -> u64 {
         let clock = Some(since_1970).filter(|it| SOUND_CLOCKS.contains(it));

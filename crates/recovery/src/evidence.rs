@@ -11,6 +11,7 @@ pub enum Evidence {
     LastHeard,
     Receipt,
     Fragment,
+    LaterStart,
     EarlierAlarm,
 }
 
@@ -23,6 +24,9 @@ impl fmt::Display for Evidence {
             Evidence::LastHeard => "this peer's note of the last entry that it heard of",
             Evidence::Receipt => "the receipt of a piece on this peer's disk",
             Evidence::Fragment => "a fragment on this peer's disk",
+            Evidence::LaterStart => {
+                "this voter's note that the catalog served after the `recover` that has replaced it"
+            }
             Evidence::EarlierAlarm => "an alarm from before this peer's start",
         })
     }

@@ -2,6 +2,7 @@
 //!
 //! A cell leaves a batch to another that has it in a stripe or has decided to take it, or that has its pieces too and a lower id. Leaving it deletes
 //! nothing, and each search asks again. So the batch is not lost if that other cell is.
+//! Only a decision whose report may still be committed outlasts its search.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -25,12 +26,34 @@ const LONGEST_ANSWER: Duration = Duration::from_secs(10);
 #[derive(Default)]
 pub(crate) struct Claims {
     /// The cell, and the first snapshot after the recovery. `None` until enough peers have answered for the claims to be complete.
-    pub(super) of: Option<(CellId, Snapshot)>,
-    pub(super) in_stripes: BTreeSet<BatchId>,
-    pub(super) in_pieces: Arc<BTreeSet<BatchId>>,
+    of: Option<(CellId, Snapshot)>,
+    in_stripes: BTreeSet<BatchId>,
+    in_pieces: Arc<BTreeSet<BatchId>>,
+    /// Those of `in_stripes` that it has only decided to take.
+    taken: BTreeSet<BatchId>,
+    /// The [`catalog::Finds::seen`] of a report of those that got no answer.
+    pub(super) unanswered: Option<Snapshot>,
 }
 
 impl Claims {
+    pub(super) fn new(
+        of: Option<(CellId, Snapshot)>,
+        in_stripes: BTreeSet<BatchId>,
+        in_pieces: BTreeSet<BatchId>,
+    ) -> Claims {
+        Claims { of, in_stripes, in_pieces: Arc::new(in_pieces), ..Claims::default() }
+    }
+
+    /// Puts those of a later survey in their place, by whose view the cell has last reported at `last_report`.
+    fn renew(&mut self, next: Claims, last_report: Snapshot) {
+        let Claims { taken, unanswered, .. } = std::mem::replace(self, next);
+        if unanswered.is_some_and(|seen| last_report <= seen) {
+            self.in_pieces = Arc::new(&*self.in_pieces - &taken);
+            self.in_stripes.extend(&taken);
+            (self.taken, self.unanswered) = (taken, unanswered);
+        }
+    }
+
     /// Which of the `batches` another cell must leave. If it `goes_first`, it may take those that this one has yet to decide on.
     fn contest(&mut self, batches: &BTreeSet<BatchId>, goes_first: bool) -> Vec<BatchId> {
         if goes_first {
@@ -51,7 +74,8 @@ impl Claims {
     ) -> BTreeSet<BatchId> {
         let mut taken = &*std::mem::take(&mut self.in_pieces) - elsewhere;
         let left = found - &taken;
-        self.in_stripes.append(&mut taken);
+        self.in_stripes.extend(&taken);
+        self.taken.append(&mut taken);
         left
     }
 }
@@ -83,10 +107,23 @@ impl Peer {
         Some(own)
     }
 
-    /// Makes this cell's claims known. Returns the batches that it must leave to other cells, and whether all those answered.
-    pub(super) async fn exchange_claims(&self, view: &View, claims: Claims) -> (BTreeSet<BatchId>, bool) {
-        let (from, batches) = (view.cell(), claims.in_pieces.clone());
-        self.0.claims.send_replace(claims);
+    /// Makes this cell's claims known. Returns the batches on which it has yet to decide.
+    pub(super) fn publish_claims(&self, claims: Claims, last_report: Snapshot) -> Arc<BTreeSet<BatchId>> {
+        let mut loose = Arc::default();
+        self.0.claims.send_modify(|own| {
+            own.renew(claims, last_report);
+            loose = own.in_pieces.clone();
+        });
+        loose
+    }
+
+    /// Returns those of the `batches` that this cell must leave to others, and whether all those answered.
+    pub(super) async fn exchange_claims(
+        &self,
+        view: &View,
+        batches: &Arc<BTreeSet<BatchId>>,
+    ) -> (BTreeSet<BatchId>, bool) {
+        let from = view.cell();
         let may_answer = |cell| view.peers_of(cell).any(|peer| peer.up || !peer.draining);
         let others = view.cells().filter(|&cell| cell != from && !batches.is_empty() && may_answer(cell));
         let ask = async |cell| {
@@ -111,5 +148,20 @@ mod tests {
         assert_eq!(decided.contest(&found, true), [BatchId(7)]);
         assert_eq!(undecided.contest(&found, true), []);
         assert_eq!(undecided.decide(&found, &BTreeSet::new()), found);
+    }
+
+    #[test]
+    fn a_batch_is_not_left_to_another_cell_while_its_report_may_be_committed() {
+        let found = BTreeSet::from([BatchId(7)]);
+        let surveyed = || Claims::new(None, BTreeSet::new(), found.clone());
+        let mut higher = surveyed();
+        higher.decide(&found, &BTreeSet::new());
+        higher.unanswered = Some(Snapshot(20));
+        for _ in 0..2 {
+            higher.renew(surveyed(), Snapshot(20));
+            assert_eq!(higher.contest(&found, true), [BatchId(7)]);
+        }
+        higher.renew(surveyed(), Snapshot(21));
+        assert_eq!(higher.contest(&found, true), [], "the catalog would now refuse that report");
     }
 }

@@ -8,6 +8,7 @@
 //! - `plan` decides which of that is given-up rows, and where they can be kept.
 //! - `claims` settles which cell takes an append that several have.
 //! - `doubt`, `memory`, `evidence` and `alarm` have the same done for commits that the voters forgot.
+//! - `overruled` raises the alarm if a recovery gives up commits that came after it.
 //!
 //! The most senior peer of a cell that is up does the search. Several at once do no harm, since the catalog takes a report
 //! only from a view that has the last one. A search deletes nothing, so one that misses a peer is just made again.
@@ -19,6 +20,7 @@ mod doubt;
 mod evidence;
 mod memory;
 mod notes;
+mod overruled;
 mod plan;
 mod receipts;
 mod replies;
@@ -129,6 +131,7 @@ impl Peer {
         self.serve_doubts();
         tokio::spawn(vital(self.clone().end_doubts()));
         tokio::spawn(vital(self.clone().examine_evidence()));
+        tokio::spawn(vital(self.clone().notice_being_overruled()));
         tokio::spawn(self.clone().note_unmarked());
         tokio::spawn(vital(self.clone().keep_alarm()));
         tokio::spawn(vital(self.clone().remember_entries()));
@@ -192,8 +195,8 @@ impl Peer {
         let found = (view.clone(), Arc::new(host.compute(Priority::Background, judge).await));
         let same = found.clone();
         let claims = host.compute(Priority::Background, move || plan::claims(&same.0, &same.1)).await;
-        let loose = claims.in_pieces.clone();
-        let (mut elsewhere, all_answered) = self.exchange_claims(&view, claims).await;
+        let loose = self.publish_claims(claims, view.salvage()?.last_report(view.cell()));
+        let (mut elsewhere, all_answered) = self.exchange_claims(&view, &loose).await;
         if !all_answered && unanswered_since.get_or_insert_with(Instant::now).elapsed() < PATIENCE {
             return None;
         }
@@ -217,7 +220,10 @@ impl Peer {
             ?remainder,
             "searched the cell for rows that were given up"
         );
-        let (_, outcome) = self.0.catalog.propose(Command::Salvage(Box::new(finds))).await.ok()?;
+        let Ok((_, outcome)) = self.0.catalog.propose(Command::Salvage(Box::new(finds))).await else {
+            self.0.claims.send_modify(|claims| claims.unanswered = Some(view.snapshot()));
+            return None;
+        };
         Some(outcome == Outcome::Done && !remainder.has_more)
     }
 }

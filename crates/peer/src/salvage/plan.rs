@@ -59,7 +59,7 @@ pub(super) fn claims(view: &View, survey: &Survey) -> Claims {
     let mut in_stripes = &plan.settled_batches | &plan.awaited;
     let mut taken = plan.take_pieces();
     in_stripes.append(&mut taken.committed);
-    Claims { of, in_stripes, in_pieces: Arc::new(taken.others) }
+    Claims::new(of, in_stripes, taken.others)
 }
 
 /// It leaves out the pieces of the batches that are taken `elsewhere`. Unless that `is_sure`, their rows count as unreadable.
