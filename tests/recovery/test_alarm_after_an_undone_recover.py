@@ -1,14 +1,15 @@
 """Acknowledged rows leave their table only with the alarm, also when copies are put back without `restore`."""
 import shutil
 
+import pytest
+
 from cluster import eventually
 from installation import within
-from known_issues import BugShown, open_bug, shows_the_bug
 from recovery.test_interrupted_recover_then_restore import ROWS, crash_in_recover
 
 
-@open_bug(3009, every_time=False, raises=BugShown)
-def test_a_peer_that_was_paused_in_that_recover_returns(start_cluster, tmp_path):
+@pytest.mark.parametrize("blackout", [False, True])
+def test_a_peer_that_was_paused_in_that_recover_returns(start_cluster, tmp_path, blackout):
     cluster = crash_in_recover(start_cluster, tmp_path, "with_its_new_log_only_paused")
     restored = cluster.healthy()
     cluster.kill(*restored)
@@ -18,7 +19,8 @@ def test_a_peer_that_was_paused_in_that_recover_returns(start_cluster, tmp_path)
     cluster.restart(*restored)
     for _ in range(5):
         cluster.deliver("t", ROWS)
+    cluster.kill(*restored if blackout else ())
     cluster.thaw(*cluster.frozen)
+    cluster.restart(*cluster.dead, wait=False)
     if within(20, lambda: cluster.rows("SELECT count(*) FROM t", timeout_ms=2000) != [[60]]):
-        with shows_the_bug():
-            assert eventually(cluster.status, "the status")["catalog"]["lost_snapshot"]
+        eventually(lambda: cluster.status()["catalog"]["lost_snapshot"], "the alarm")

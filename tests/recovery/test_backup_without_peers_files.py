@@ -37,7 +37,10 @@ def test_five_peers_get_new_files_at_other_addresses(start_cluster, tmp_path):
 
     places = ["--dir", cluster.directory, "--out", tmp_path / "new", "--data", cluster.directory]
     assert "share a port" in reissue(cluster.binary, *places, "p9=127.0.0.2", "p10=127.0.0.2:7402").stderr
-    assert reissue(cluster.binary, *places, *(f"p{peer}={own_address()}" for peer in lost)).returncode == 0
+    assert "port 0" in reissue(cluster.binary, *places, "p9=127.0.0.2:0").stderr
+    assert "never given out p99." in reissue(cluster.binary, *places, "p99=127.0.0.2").stderr
+    done = reissue(cluster.binary, *places, *(f"p{peer}={own_address()}" for peer in lost))
+    assert (done.returncode, done.stderr) == (0, "")
     assert "exists already" in reissue(cluster.binary, *places, "p9=127.0.0.2").stderr
     for peer in lost:
         file = shutil.copy(tmp_path / f"new/p{peer}.json", cluster.directory / "config")

@@ -107,6 +107,28 @@ def test_pieces_wait_for_the_last_receipt_when_four_of_the_five_disks_are_emptie
     assert_comes_back(cluster, "t", [[1, 7]])
 
 
+def test_pieces_wait_for_a_receipt_that_cannot_be_read(start_cluster, tmp_path):
+    cluster, books = start_patient(start_cluster, peers=14), {}
+
+    def append_and_copy_a_book():
+        cluster.deliver("t", "b,v\n1,7\n")
+        books.update(eventually(lambda: {it: content for it in files(cluster, 13, "receipts/0*") if (content := it.read_bytes())}, "a receipt"))
+
+    forget(cluster, tmp_path, append_and_copy_a_book)
+    lose_receipts(cluster, range(14))
+    for book in books:
+        book.parent.mkdir(exist_ok=True)
+        book.symlink_to(book.name)  # which cannot be opened
+    segments = files(cluster, 0, "log/*")
+    cluster.restart(*cluster.dead)
+    ask(cluster, "CREATE TABLE IF NOT EXISTS u (a INT, b INT)")
+    assert not within(20, lambda: not any(segment.exists() for segment in segments)), "the pieces have been deleted"
+    for book, content in books.items():
+        book.with_name("draft").write_bytes(content)
+        book.with_name("draft").replace(book)
+    assert_comes_back(cluster, "t", [[1, 7]])
+
+
 def test_an_append_is_not_uncertain_though_its_writers_disk_is_emptied(start_cluster):
     cluster = start_patient(start_cluster, peers=15)
     end = LostEnd(cluster)

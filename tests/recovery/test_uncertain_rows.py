@@ -96,6 +96,17 @@ def test_an_acknowledged_append_needs_neither_its_writer_nor_the_feed(start_clus
     assert (given_up(cluster), uncertain(cluster), status(cluster)["salvage"]["unreadable_rows"]) == ([("t", 1)], [], 0)
 
 
+def test_pieces_without_a_receipt_wait_for_no_silent_peer(start_cluster):
+    cluster, end = begin(start_cluster, peers=15)
+    writer = end.others[0]
+    cluster.deliver("t", "a,b\n1,1\n", peer=writer)
+    end.stop(blackout=True)
+    lose_receipts(cluster, range(15))
+    end.stopped.remove(writer)
+    end.resume()
+    assert (given_up(cluster), [entry["rows"] for entry in uncertain(cluster)]) == ([], [1])
+
+
 def test_pieces_from_before_there_were_receipts_are_given_up_rows(start_cluster):
     """The disks are as a release without receipts leaves them."""
     cluster, end = begin(start_cluster)

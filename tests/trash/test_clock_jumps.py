@@ -32,6 +32,20 @@ def test_a_time_server_that_is_wrong_for_ten_seconds_loses_nothing(start_cluster
     assert count(cluster, "dropped") == 1
 
 
+def test_the_hold_ends_though_four_voters_die_as_the_clocks_return(start_cluster, tmp_path):
+    cluster = start_cluster(peers=18)
+    server = TimeServer(cluster, tmp_path)
+    create(cluster, "t", 1)
+    keep(cluster, "t", "90 days")
+    catalog = eventually(lambda: (it := cluster.status()["catalog"])["robust"] and it["leader"] and it, "all voters")
+    server.set("+365d")
+    await_hold(cluster, "clocks")
+    server.set("+0")
+    cluster.kill(*(int(voter[1:]) for voter in sorted(catalog["voters"], key=lambda voter: voter != catalog["leader"])[:4]))
+    await_hold(cluster, None)
+    assert cluster.status()["clock_lead_seconds"] < 3600
+
+
 @pytest.mark.parametrize("purged", [False, True])
 def test_a_jump_in_a_blackout_waits_to_be_confirmed_and_a_wrong_confirmation_hides_no_fresh_row(start_cluster, tmp_path, purged):
     cluster = start_cluster()
