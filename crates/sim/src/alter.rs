@@ -107,7 +107,13 @@ impl World {
                 _ => Ok(lead),
             }
         };
-        let known = delay().await?;
+        // A jump is undone only once over half of the clocks show that, and the dead count. Until then nothing may expire.
+        let witnesses = self.running().into_iter().filter(|&peer| !clocks.is_ahead(peer)).count();
+        let has_jumped = !self.history.borrow().wrong_clocks.is_empty();
+        let known = match delay().await {
+            Err(_) if has_jumped && 2 * witnesses <= self.peers().count() => return Ok(()),
+            known => known?,
+        };
         self.sleep(known).await;
         // A minority of a cell's clocks may expire nothing, and the dead count. The operator removes no more of
         // them than it takes for the clocks that are not behind to be over half.

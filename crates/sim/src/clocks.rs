@@ -39,6 +39,10 @@ impl Clocks {
         self.errors.get(&peer).is_some_and(|&error| error < 0)
     }
 
+    pub fn is_ahead(&self, peer: PeerId) -> bool {
+        self.errors.get(&peer).is_some_and(|&error| error > 0)
+    }
+
     pub fn true_time(&self, now: Millis) -> i64 {
         DAWN + now as i64 * 1000 * i64::from(self.pace)
     }
