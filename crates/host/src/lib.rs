@@ -18,6 +18,7 @@ mod names;
 mod network;
 mod permits;
 mod pool;
+mod stalls;
 mod thread;
 mod throttle;
 mod watched;
@@ -43,6 +44,7 @@ pub use memory::{Cache, Memory, MemoryUsage, NoRoom, Reservation, Rivals};
 pub use network::{Listener, Network, Stream, Tcp};
 pub use permits::Permit;
 pub use pool::give_way;
+pub use stalls::reporting_stalls;
 
 pub const TICK: Duration = Duration::from_secs(1);
 

@@ -91,7 +91,8 @@ fn live(args: Args) -> anyhow::Result<()> {
         runtime.max_blocking_threads(DISK_THREADS).thread_stack_size(2 << 20).enable_all();
         // So often it looks for new bytes, and lets `front` answer pings.
         runtime.event_interval(16);
-        runtime.build()?.block_on(host::vital(serve(file, drag)))
+        let report = |lasted| tracing::warn!(?lasted, "a bug: one step holds up the I/O thread");
+        runtime.build()?.block_on(host::reporting_stalls(report, host::vital(serve(file, drag))))
     })?;
     io_thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
