@@ -16,6 +16,7 @@ use crate::protocol::Round;
 pub(super) fn by_buckets(job: &Job, schema: &Schema, has_rows_before: &dyn Fn(i64) -> bool) -> Option<Job> {
     let (time, mut changed) = (schema.time()?, None::<Job>);
     for (place, expression) in job.keys.iter().chain(&job.filters).enumerate() {
+        host::checkpoint(0).ok()?;
         let Some(coarse) = expression.by_buckets(time, has_rows_before) else { continue };
         let Job { keys, filters, .. } = changed.get_or_insert_with(|| job.clone());
         *keys.iter_mut().chain(filters).nth(place).expect("it is a copy") = coarse;
@@ -26,7 +27,8 @@ pub(super) fn by_buckets(job: &Job, schema: &Schema, has_rows_before: &dyn Fn(i6
 impl Round {
     pub(super) fn by_buckets(mut self, view: &View, table: &Table) -> Self {
         let first = self.bounds(table).time.map_or(i64::MIN, |(first, _)| first);
-        let has_rows_before = |time| view.has_rows_between(table.id, first, time);
+        let has_rows_before =
+            |time| host::checkpoint(0).is_err() || view.has_rows_between(table.id, first, time);
         if let Some(job) = by_buckets(&self.job, &table.schema, &has_rows_before) {
             self.job = Arc::new(job);
         }

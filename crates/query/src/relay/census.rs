@@ -55,7 +55,7 @@ impl<'a> Relay<'a> {
     pub(super) async fn census(
         &self,
         view: &View,
-        sought: &Sought<'_>,
+        sought: &Sought,
         asked: &mut Asked<'a>,
     ) -> Result<Vec<LostRange>, Failure> {
         let (doubtful, mut lost) = (self.doubtful(view, &sought.lists, asked).await, Vec::new());

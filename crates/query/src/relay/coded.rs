@@ -175,7 +175,7 @@ impl Relay<'_> {
 
     pub(super) fn ranges(&self, stripe: &Wanted, holders: SlotSet) -> impl Iterator<Item = LostRange> {
         let spans =
-            self.times.spans_of(&stripe.summary).filter(|span| span.is_some() || self.bounds.time.is_none());
+            self.ruled_out.spans_left(stripe).filter(|span| span.is_some() || self.bounds.time.is_none());
         spans.map(move |time| LostRange {
             table: self.table.name.clone(),
             time,

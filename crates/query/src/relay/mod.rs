@@ -16,6 +16,7 @@ mod narrow;
 mod news;
 mod paces;
 mod places;
+mod prepare;
 mod retained;
 mod retry;
 mod roll_call;
@@ -48,13 +49,14 @@ use self::census::Asked;
 pub use self::coded::is_linear;
 use self::deleted::Deleted;
 pub(crate) use self::deputies::{Duties, deputies};
+use self::prepare::{Part, Plan};
 pub(crate) use self::retained::horizon;
 pub(crate) use self::sought::{Sought, Stretch};
-use self::times::TimeFilters;
+use self::times::RuledOut;
 use crate::Node;
 use crate::error::{Failure, LostRange, unable};
 use crate::merge::Gathered;
-use crate::plan::{Bounds, Needs, SMALL_STEP, Span, Steps, fits};
+use crate::plan::{Bounds, SMALL_STEP, Span, Steps};
 use crate::protocol::{Aim, Origin, Round};
 use crate::rollups::Candidate;
 use crate::traffic::Traffic;
@@ -161,18 +163,14 @@ impl Round {
         assert!(view.snapshot() >= self.needed_view(), "a relay's view must not be behind the query");
         self.check(view)?;
         let table = view.readable_table(self.job.table).ok_or(Failure::Dropped)?;
-        if view.has_lost(self.altered) || !fits(table, self.job.expressions(), &self.job.ranges) {
-            return Err(unable("a job does not fit its table"));
-        }
         let is_later_page = self.ask.page() > 0 && self.aim == Aim::Read;
         let _page = if is_later_page { node.pages.acquire().await.ok() } else { None };
 
         let (mut gathered, mut groups, mut traffic) =
             (Gathered::default(), BTreeSet::new(), Traffic::default());
         let (began, mut uncounted) = (Instant::now(), BTreeSet::new());
-        for part in self.retained(view, table)?.into_iter().map(|part| part.by_buckets(view, table)) {
-            let relay = Relay::new(node, &part, view, table);
-            let sought = Sought::new(view, self, relay.bounds.time, &relay.times).await;
+        for Part { round, plan, sought } in self.prepare(node, view, table).await? {
+            let relay = Relay::planned(node, &round, view, table, plan, sought.ruled_out.clone());
             if sought.has_narrow_names {
                 match Box::pin(relay.await_wide_names(view, &sought)).await? {
                     ControlFlow::Continue(later) => return Ok(ControlFlow::Continue(later)),
@@ -223,10 +221,10 @@ pub(crate) struct Relay<'a> {
     pub round: &'a Round,
     pub table: &'a Arc<Table>,
     pub bounds: Bounds,
-    times: TimeFilters<'a>,
+    ruled_out: Arc<RuledOut>,
     /// The rollups that could serve the job.
     pub rollups: Vec<Candidate>,
-    /// Without and with [`Needs::hourly`].
+    /// Without and with [`Needs::hourly`](crate::plan::Needs::hourly).
     steps: [Vec<Steps>; 2],
     began: Instant,
     /// Unset for work that is not a round.
@@ -242,15 +240,25 @@ pub(crate) struct Relay<'a> {
 
 impl<'a> Relay<'a> {
     pub fn new(node: &'a Node, round: &'a Round, view: &View, table: &'a Arc<Table>) -> Self {
+        Self::planned(node, round, view, table, Plan::of(round, view, table), Arc::default())
+    }
+
+    fn planned(
+        node: &'a Node,
+        round: &'a Round,
+        view: &View,
+        table: &'a Arc<Table>,
+        Plan { bounds, rollups, steps }: Plan,
+        ruled_out: Arc<RuledOut>,
+    ) -> Self {
         Relay {
             node,
             round,
             table,
-            bounds: round.bounds(table),
-            times: TimeFilters::of(&round.job, table.schema.time()),
-            rollups: Candidate::all(view, table, round),
-            steps: [false, true]
-                .map(|hourly| Steps::of_parts(&round.job, Needs { schema: &table.schema, hourly })),
+            bounds,
+            ruled_out,
+            rollups,
+            steps,
             began: Instant::now(),
             branches: OnceLock::new(),
             deleted: Mutex::new(Deleted::since(view)),
@@ -265,7 +273,7 @@ impl<'a> Relay<'a> {
     }
 
     /// A lost range ends it at once, but an answer waits to hear that there is none.
-    async fn answer(&self, view: &View, sought: &Sought<'_>) -> Result<Gathered, Failure> {
+    async fn answer(&self, view: &View, sought: &Sought) -> Result<Gathered, Failure> {
         if self.round.aim != Aim::Read {
             return Ok(Gathered {
                 lost: self.census(view, sought, &mut Asked::new()).await?,

@@ -24,7 +24,7 @@ impl Relay<'_> {
     pub(super) async fn await_wide_names(
         &self,
         view: &View,
-        sought: &Sought<'_>,
+        sought: &Sought,
     ) -> Result<ControlFlow<Vec<LostRange>, Arc<View>>, Failure> {
         let mut narrow = Vec::from_iter(sought.iter(|_| false).filter(|it| it.name.is_narrow()));
         let mut progressed = Instant::now();

@@ -15,7 +15,7 @@ impl Relay<'_> {
     pub(super) async fn with_news<T>(
         &self,
         view: &View,
-        sought: &Sought<'_>,
+        sought: &Sought,
         work: impl Future<Output = T>,
     ) -> T {
         if self.round.earlier.is_some() || view.cell() != self.node.catalog.view().cell() {
@@ -29,7 +29,7 @@ impl Relay<'_> {
     }
 
     /// How new each member's view must be. A head passes the news on to its branch.
-    fn needs(&self, view: &View, sought: &Sought<'_>) -> BTreeMap<PeerId, Snapshot> {
+    fn needs(&self, view: &View, sought: &Sought) -> BTreeMap<PeerId, Snapshot> {
         let mut by_member = BTreeMap::new();
         for list in &sought.lists {
             let needed = list.snapshot.max(self.table.schema.altered());

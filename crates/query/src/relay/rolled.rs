@@ -14,9 +14,9 @@ use crate::rollups::Cover;
 
 impl Relay<'_> {
     /// If a rollup cannot be read, it begins again without that one.
-    pub(super) async fn read(&self, view: &View, sought: &Sought<'_>) -> Result<Gathered, Failure> {
+    pub(super) async fn read(&self, view: &View, sought: &Sought) -> Result<Gathered, Failure> {
         let mut unreadable = Vec::new();
-        while let Some(cover) = Cover::best(self, view, sought, &unreadable) {
+        while let Some(cover) = Cover::best(self, view, sought, &unreadable).await {
             let known = unreadable.len();
             let read = async { cover.read(self).await.inspect_err(|_| unreadable.push(cover.rollup())) };
             match tokio::try_join!(read, self.scan_waves(view, rest(sought, &cover))) {

@@ -5,12 +5,15 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use catalog::{Run, Stripe, View};
+use catalog::{Run, View};
 use layout::{GroupId, Snapshot, TableId, hull};
 use rebuild::Encoded;
 
-use super::{TimeFilters, Wanted};
+use super::Wanted;
+use super::prepare::Unprepared;
+use super::times::{RuledOut, TimeFilters};
 use crate::plan::{Span, overlaps};
 use crate::protocol::{Round, StripeList};
 
@@ -18,16 +21,18 @@ use crate::protocol::{Round, StripeList};
 const WAVE: usize = 16_384;
 /// So many are passed over at once, if a rollup answers for them all.
 const STRETCH: usize = 128;
+/// So many bytes of filters are tried in well under a millisecond.
+const BYTES_AT_ONCE: usize = 256 << 10;
 
 pub(super) type Stripes<'a, T> = Box<dyn Iterator<Item = T> + Send + 'a>;
 
-pub(crate) struct Sought<'a> {
-    view: &'a View,
+pub(crate) struct Sought {
+    view: Arc<View>,
     table: TableId,
     snapshot: Snapshot,
     pub wave: usize,
     window: Option<Span>,
-    times: &'a TimeFilters<'a>,
+    pub(super) ruled_out: Arc<RuledOut>,
     /// One in every `stride` of them, which is all if they are no more than a wave.
     sample: Vec<Wanted>,
     stride: usize,
@@ -44,19 +49,34 @@ pub(crate) struct Stretch {
     pub time: Option<Span>,
 }
 
-impl<'a> Sought<'a> {
-    pub async fn new(
-        view: &'a View,
+impl Sought {
+    /// It gives up after trying `most_trials` bytes of `filters` in all.
+    pub(super) fn new(
+        view: &Arc<View>,
         round: &Round,
         window: Option<Span>,
-        times: &'a TimeFilters<'a>,
-    ) -> Self {
+        filters: &TimeFilters,
+        most_trials: usize,
+    ) -> Result<Self, Unprepared> {
         let (table, snapshot) = (round.job.table, round.snapshot);
         let wave = round.origin.options.wave.map_or(WAVE, |wave| wave.get().into());
         let (mut sample, mut stride, mut stretches) = (Vec::new(), 1, Vec::<Stretch>::new());
         let (mut lists, mut has_narrow_names) = (Lists::default(), false);
-        let all = view.stripes_within(table, window).filter_map(|it| wanted(&it, snapshot, times));
-        for (place, stripe) in (Box::new(all) as Stripes<Wanted>).enumerate() {
+        let (mut ruled_out, mut place, bytes) = (RuledOut::by(filters), 0, filters.bytes());
+        let between_checkpoints = (BYTES_AT_ONCE / bytes.max(1)).clamp(1, STRETCH);
+        for (tried, stripe) in view.stripes_within(table, window).enumerate() {
+            if tried % between_checkpoints == 0 {
+                host::checkpoint(0)?;
+                host::give_way();
+                if tried.saturating_mul(bytes) > most_trials {
+                    return Err(Unprepared::TooManyTrials);
+                }
+            }
+            let Some(stripe) = Wanted::at(&stripe, snapshot) else { continue };
+            ruled_out.try_on(&stripe, filters);
+            if ruled_out.has_all_of(&stripe) {
+                continue;
+            }
             if place % STRETCH.min(wave) == 0 {
                 stretches.push(Stretch { run: stripe.name.id.into(), time: None });
             }
@@ -70,24 +90,22 @@ impl<'a> Sought<'a> {
             if place & (stride - 1) == 0 {
                 sample.push(stripe);
             }
-            if place % WAVE == WAVE - 1 {
-                tokio::task::yield_now().await;
-            }
+            place += 1;
         }
         let lists = lists.finish();
-        Sought {
-            view,
+        Ok(Sought {
+            view: view.clone(),
             table,
             snapshot,
             wave,
             window,
-            times,
+            ruled_out: Arc::new(ruled_out),
             sample,
             stride,
             stretches,
             lists,
             has_narrow_names,
-        }
+        })
     }
 
     /// The sum of `amount` over all of them, or a guess at it if they are many.
@@ -110,17 +128,14 @@ impl<'a> Sought<'a> {
         let within = stripes.filter(|stripe| {
             self.window.is_none_or(|window| stripe.summary.time.is_some_and(|time| overlaps(window, time)))
         });
-        Box::new(within.filter_map(|it| wanted(&it, self.snapshot, self.times)).map(Cow::Owned))
+        let seen = within.filter_map(|stripe| Wanted::at(&stripe, self.snapshot));
+        Box::new(seen.filter(|stripe| !self.ruled_out.has_all_of(stripe)).map(Cow::Owned))
     }
 
     /// There is at least one.
     pub fn waves(&self) -> Stripes<'_, Vec<Wanted>> {
         Box::new(in_waves(self.iter(|_| false).map(Cow::into_owned), self.wave))
     }
-}
-
-fn wanted(stripe: &Stripe, snapshot: Snapshot, times: &TimeFilters) -> Option<Wanted> {
-    Wanted::at(stripe, snapshot).filter(|_| !times.rule_out(&stripe.summary))
 }
 
 /// Stripes' ids by group.

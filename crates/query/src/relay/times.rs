@@ -4,17 +4,63 @@
 //! is not understood here may be true, and rules nothing out.
 
 use aggregate::Job;
+use catalog::Run;
 use expr::{Comparison, DAY, Expr, Literal, Node, Op, ValueType};
-use layout::{ColumnId, Summary};
+use layout::{ColumnId, StripeId, Summary};
 
+use super::Wanted;
 use crate::plan::Span;
 
-/// For all filters together. They are tried on every stripe, on the I/O thread, so those that do not fit are passed over.
+/// A filter is tried on every stripe, so a larger one is passed over.
 const MOST_BYTES: usize = 64 << 10;
 
 pub(crate) struct TimeFilters<'a> {
     time: Option<ColumnId>,
     filters: Vec<&'a Expr>,
+}
+
+/// What the filters were found to rule out of a round's stripes, so that none is tried again on the I/O thread.
+#[derive(Default)]
+pub(crate) struct RuledOut {
+    /// The rows with no time, of any stripe.
+    untimed: bool,
+    /// The rows with a time, of these stripes. They are in order and apart.
+    timed: Vec<Run>,
+    /// Whether the last stripe that was tried is among those.
+    is_in_a_run: bool,
+}
+
+impl RuledOut {
+    pub fn by(filters: &TimeFilters) -> RuledOut {
+        RuledOut { untimed: !filters.may_hold(None), ..RuledOut::default() }
+    }
+
+    /// Each of the round's stripes must be tried, in order of id.
+    pub fn try_on(&mut self, stripe: &Wanted, filters: &TimeFilters) {
+        let (id, time) = (stripe.name.id, stripe.summary.time);
+        let is_out = !filters.filters.is_empty() && time.is_none_or(|time| !filters.may_hold(Some(time)));
+        match self.timed.last_mut() {
+            Some(run) if is_out && self.is_in_a_run => run.last = id,
+            _ if is_out => self.timed.push(id.into()),
+            _ => {}
+        }
+        self.is_in_a_run = is_out;
+    }
+
+    pub fn has_all_of(&self, stripe: &Wanted) -> bool {
+        self.has_timed_of(stripe.name.id) && (self.untimed || !stripe.summary.untimed)
+    }
+
+    /// A stripe's span of time, and `None` for its rows with no time, unless they are ruled out.
+    pub fn spans_left(&self, stripe: &Wanted) -> impl Iterator<Item = Option<Span>> + use<> {
+        let Summary { time, untimed, .. } = stripe.summary;
+        let timed = time.filter(|_| !self.has_timed_of(stripe.name.id));
+        timed.map(Some).into_iter().chain((untimed && !self.untimed).then_some(None))
+    }
+
+    fn has_timed_of(&self, id: StripeId) -> bool {
+        Run::find(&self.timed, |&run| run, id).is_some()
+    }
 }
 
 /// What is known of an expression in all of some rows. False is 0, and true is 1.
@@ -37,19 +83,14 @@ impl<'a> TimeFilters<'a> {
         Self { time, filters: job.filters.iter().filter(may_tell).collect() }
     }
 
-    /// A stripe's span of time, and `None` for its rows with no time, unless they are ruled out.
-    pub fn spans_of(&self, stripe: &Summary) -> impl Iterator<Item = Option<Span>> + use<'_> {
-        let spans = stripe.time.map(Some).into_iter().chain(stripe.untimed.then_some(None));
-        spans.filter(|&span| self.may_hold(span))
+    /// The time that it takes to try them grows with this.
+    pub fn bytes(&self) -> usize {
+        self.filters.iter().map(|filter| filter.bytes()).sum()
     }
 
     /// For any row within a span, or else for one with no time.
     pub fn may_hold(&self, span: Option<Span>) -> bool {
         self.filters.iter().all(|it| !matches!(self.know(it, span), FALSE | Known::Null))
-    }
-
-    pub fn rule_out(&self, stripe: &Summary) -> bool {
-        !self.filters.is_empty() && self.spans_of(stripe).next().is_none()
     }
 
     fn know(&self, expr: &Expr, span: Option<Span>) -> Known {

@@ -26,6 +26,9 @@ const ROWS_FOR_A_CELL: u64 = 50;
 /// This many cells take less time than the messages of a scan, however few its rows.
 const FREE_CELLS: u64 = 20_000;
 
+/// Weighing a rollup takes a pass over a wave of stripes, so other work gets a turn after so many.
+const WEIGHED_AT_ONCE: usize = 16;
+
 /// Replies this small are decoded in less time than it takes to wake another thread.
 const INLINE_BYTES: usize = 1 << 10;
 
@@ -48,7 +51,7 @@ impl Candidate {
             let fit = Arc::new(Fit::new(&definition, &round.job, table)?);
             Some(Candidate { id: rollup.id, name: rollup.name.clone(), definition, fit })
         };
-        rollups.filter_map(candidate).collect()
+        rollups.take_while(|_| host::checkpoint(0).is_ok()).filter_map(candidate).collect()
     }
 }
 
@@ -65,20 +68,27 @@ pub(crate) struct Cover<'a> {
 
 impl<'a> Cover<'a> {
     /// The rollup that saves the most work, if any saves some.
-    pub fn best(
-        relay: &'a Relay,
+    pub async fn best(
+        relay: &'a Relay<'_>,
         view: &'a View,
         sought: &Sought,
         unreadable: &[RollupId],
     ) -> Option<Cover<'a>> {
         let candidates = relay.rollups.iter().filter(|candidate| !unreadable.contains(&candidate.id));
-        let covers = candidates.filter_map(|candidate| Cover::new(relay, view, candidate));
-        let worth = covers.filter_map(|cover| {
+        let worth = |candidate| {
+            let cover = Cover::new(relay, view, candidate)?;
             let rows = sought.about(|stripe| cover.rows_of(stripe));
             let saved = (rows + FREE_CELLS * ROWS_FOR_A_CELL).checked_sub(cover.cells * ROWS_FOR_A_CELL)?;
             (rows > 0).then_some((saved, cover))
-        });
-        worth.max_by_key(|(saved, _)| *saved).map(|(_, cover)| cover)
+        };
+        let mut best = None;
+        for (place, candidate) in candidates.enumerate() {
+            if place % WEIGHED_AT_ONCE == WEIGHED_AT_ONCE - 1 {
+                tokio::task::yield_now().await;
+            }
+            best = best.into_iter().chain(worth(candidate)).max_by_key(|(saved, _)| *saved);
+        }
+        best.map(|(_, cover)| cover)
     }
 
     fn new(relay: &Relay, view: &'a View, candidate: &'a Candidate) -> Option<Cover<'a>> {
