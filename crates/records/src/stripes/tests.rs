@@ -68,6 +68,7 @@ pub(crate) fn check(view: &View, table: TableId, (from, to): (i64, i64), since: 
     assert_eq!(ids(view.open_stripes()), plainly(view, |it| !it.closed));
     assert_eq!(ids(view.unsealed_stripes()), plainly(view, |it| !it.is_sealed()));
     assert_eq!(ids(view.moving_stripes()), plainly(view, |it| it.moving_to.is_some()));
+    assert!(view.holdings.folded.has_a_current_index());
     check_cohorts(view);
 }
 

@@ -16,13 +16,14 @@
 //! | its name | [short](layout::StripeName::short), which is why one that [keeps its name](Stripe::keeps_name) is never folded |
 
 mod bits;
+mod index;
 mod narrow;
 mod policy;
 mod volume;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Deref, RangeInclusive};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use imbl::OrdMap;
 use imbl::ordmap::DiffItem;
@@ -30,6 +31,7 @@ use layout::{Digest, GroupId, Slot, SlotSet, Snapshot, StripeId, StripeName, Sum
 use net::PeerId;
 use serde::{Deserialize, Serialize};
 
+use self::index::Index;
 use self::volume::{Row, Span, Volume};
 use crate::{Stripe, Tally};
 
@@ -91,6 +93,9 @@ pub(crate) struct Folded {
     uncounted_rows: OrdMap<TableId, i64>,
     len: usize,
     bytes: usize,
+    /// Made when it is first needed. From then on every change keeps it current.
+    #[serde(skip)]
+    index: Arc<OnceLock<Index>>,
 }
 
 /// What the stripes of one table must have in common to share a pile.
@@ -163,6 +168,21 @@ impl Folded {
         self.piles.iter().map(|(&id, pile)| (id, &**pile))
     }
 
+    /// By id.
+    pub fn piles_of(&self, table: TableId) -> impl Iterator<Item = (PileId, &Pile)> {
+        self.index().piles_of(table).map(|id| (id, &*self.piles[&id]))
+    }
+
+    fn index(&self) -> &Index {
+        self.index.get_or_init(|| Index::of(self))
+    }
+
+    /// Call it before the change that it is to follow.
+    fn index_mut(&mut self) -> &mut Index {
+        self.index();
+        Arc::make_mut(&mut self.index).get_mut().expect("it has just been made")
+    }
+
     pub fn uncounted_rows(&self, table: TableId) -> i64 {
         self.uncounted_rows.get(&table).copied().unwrap_or(0)
     }
@@ -194,8 +214,8 @@ impl Folded {
     }
 
     pub fn get(&self, id: StripeId) -> Option<Stripe> {
-        let in_table = |&table| self.volume_for(table, id)?.1.rows_from(id).next().filter(|row| row.id == id);
-        self.uncounted_rows.keys().find_map(in_table).map(|row| self.stripe(row))
+        let (_, volume) = self.volume_for(self.index().table_of(id)?, id)?;
+        volume.rows_from(id).next().filter(|row| row.id == id).map(|row| self.stripe(row))
     }
 
     /// By table and id.
@@ -222,7 +242,7 @@ impl Folded {
     }
 
     pub fn untimed(&self, table: TableId) -> impl Iterator<Item = Stripe> {
-        let piles = self.piles().filter(|(_, pile)| pile.table == table && pile.untimed);
+        let piles = self.piles_of(table).filter(|(_, pile)| pile.untimed);
         self.in_piles(table, piles.map(|(id, _)| id).collect())
     }
 
@@ -311,9 +331,9 @@ impl Folded {
     pub fn add(&mut self, table: TableId, stripes: &[Stripe], most: usize) {
         let shorten = if most & WIDE_NAMES == 0 { StripeName::by_one_byte } else { StripeName::short };
         let most = most & !WIDE_NAMES;
-        let before = self.piles.clone();
-        let known = before.iter().filter(|(_, pile)| pile.table == table);
-        let mut piles = BTreeMap::from_iter(known.map(|(id, pile)| (pile.likeness(), *id)));
+        self.index_mut().set(stripes.iter().map(|stripe| stripe.id), Some(table));
+        let known = Vec::from_iter(self.index().piles_of(table).map(|id| (id, self.piles[&id].clone())));
+        let mut piles = BTreeMap::from_iter(known.iter().map(|(id, pile)| (pile.likeness(), *id)));
         let row = |stripe| {
             let pile = *piles.entry(likeness(stripe)).or_insert_with(|| self.new_pile(stripe));
             self.count_in(stripe, pile, shorten(stripe.name()).digest.0)
@@ -355,6 +375,7 @@ impl Folded {
             (here, ids) = ids.split_at(ids.partition_point(|&id| id <= volume.ids.1));
             let (out, kept): (Vec<_>, Vec<_>) =
                 volume.rows().partition(|row| here.binary_search(&row.id).is_ok());
+            self.index_mut().set(out.iter().map(|row| row.id), None);
             self.put((table, key), &kept);
             taken.extend(out.into_iter().map(|row| self.count_out(row)));
         }
@@ -371,13 +392,12 @@ impl Folded {
     }
 
     pub fn drop_table(&mut self, table: TableId) {
+        let ids = Vec::from_iter(self.volumes(table, &ALL_IDS).flat_map(Volume::rows).map(|row| row.id));
+        self.index_mut().set(ids.into_iter(), None);
         let keys =
             self.volumes.range((table, *ALL_IDS.start())..=(table, *ALL_IDS.end())).map(|(&key, _)| key);
         Vec::from_iter(keys).into_iter().for_each(|key| self.put(key, &[]));
-        for (id, pile) in self.piles.clone().iter().filter(|(_, pile)| pile.table == table) {
-            self.piles.remove(id);
-            self.bytes -= pile.bytes();
-        }
+        Vec::from_iter(self.index().piles_of(table)).into_iter().for_each(|id| self.remove_pile(table, id));
         self.uncounted_rows.remove(&table);
     }
 
@@ -441,20 +461,25 @@ impl Folded {
             weight: tally.weight - row.weight,
         };
         if pile.tally.stripes == 0 {
-            self.bytes -= pile.bytes();
-            self.piles.remove(&row.pile);
+            self.remove_pile(stripe.table, row.pile);
         }
         stripe
     }
 
+    fn remove_pile(&mut self, table: TableId, id: PileId) {
+        self.index_mut().piles.remove(&(table, id));
+        self.bytes -= self.piles.remove(&id).expect("it is listed").bytes();
+    }
+
     fn new_pile(&mut self, stripe: &Stripe) -> PileId {
         let &Stripe { table, group, moves, last, summary: Summary { untimed, hourly, .. }, .. } = stripe;
-        let known = self.piles.values().find(|pile| *pile.past == stripe.past);
+        let known = self.piles.values().rev().find(|pile| *pile.past == stripe.past);
         let past = known.map_or_else(|| stripe.past.as_slice().into(), |pile| pile.past.clone());
         let pile =
             Pile { table, group, moves, untimed, hourly, past, last, tally: Tally::default(), heaviest: 0 };
         let id = self.next_pile;
         (self.next_pile, self.bytes) = (PileId(id.0 + 1), self.bytes + pile.bytes());
+        self.index_mut().piles.insert((table, id));
         self.piles.insert(id, Arc::new(pile));
         id
     }

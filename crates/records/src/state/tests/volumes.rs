@@ -339,3 +339,33 @@ fn a_name_of_one_byte_is_widened_once_and_only_by_one_that_it_is_part_of() {
     assert_eq!([1, 0, 256].map(&mut widen), [exact.by_one_byte(), exact.short(), exact.short()]);
     assert_eq!(state.view(CELL).stripes_changed_since(&before), [exact.id], "so members look again");
 }
+
+#[test]
+#[expect(clippy::disallowed_methods, reason = "it compares two costs")]
+fn finding_a_folded_stripe_takes_no_longer_among_thousands_of_tables() {
+    const STRIPES: u64 = 6000;
+    let least_time = |tables: u64| {
+        let mut script = Script::small(14);
+        let group = script.followed.groups().next().unwrap().id;
+        let sealed = |number: u64| crate::Sealed {
+            table: TableId(number % tables),
+            group,
+            moves: 0,
+            past: Vec::new(),
+            summary: Summary::default(),
+            digest: layout::Digest(number),
+        };
+        script.state.add_folded(CELL, (0..STRIPES).map(sealed).collect());
+        let view = script.state.view(CELL);
+        let ids = Vec::from_iter(view.all_stripes().map(|stripe| stripe.id).step_by(300));
+        let time = |_| {
+            let began = std::time::Instant::now();
+            assert!(ids.iter().all(|&id| view.stripe(id).is_some_and(|stripe| stripe.id == id)));
+            began.elapsed()
+        };
+        // Some of so many short trials keep their core, however crowded the machine is.
+        (0..200).map(time).min().unwrap()
+    };
+    let (few, many) = (least_time(2), least_time(2000));
+    assert!(many < few * 10, "{few:?} with two tables, and {many:?} with 2,000");
+}
