@@ -147,6 +147,22 @@ def test_two_uses_of_one_parameter(both, zone):
     assert differences(both, zone, random.Random(1).sample(statements, min(PAIRS, len(statements)))) == {}
 
 
+@pytest.mark.parametrize(("zone", "sent"), [("Asia/Tokyo", b"2026-10-25 +09"), ("America/New_York", b"2026-10-25 02:30:00+00")])
+def test_the_day_of_an_instant_that_was_not_described(both, zone, sent):
+    """Bug 3360. The first is how JDBC sends a date."""
+    for session in both:
+        session.execute(f"SET TIME ZONE '{zone}'")
+    ours, theirs = (session.pgconn.exec_params(b"SELECT date($1)::TEXT", [sent]).get_value(0, 0) for session in both)
+    assert ours == theirs
+
+
+def test_a_padded_parameter_of_type_char_is_refused(both):
+    """Bug 3361. PostgreSQL would find the row for both."""
+    sql, char = b"SELECT count(*) FROM (VALUES ('NO'::VARCHAR)) AS v (s) WHERE s = $1", [builtins.types["bpchar"].oid]
+    assert both[0].pgconn.exec_params(sql, [b"NO"], char).get_value(0, 0) == b"1"
+    assert b"ends in a space" in both[0].pgconn.exec_params(sql, [b"NO "], char).error_message
+
+
 def test_the_manuals_way_to_fill_gaps(both):
     sql = """SELECT to_char(slot, 'HH24:MI'), coalesce(total, 0) FROM generate_series($1, $2, INTERVAL '1 hour') AS slot LEFT JOIN
         (SELECT ts AS slot, sum(bytes) AS total FROM traffic WHERE ts BETWEEN $1 AND $2 GROUP BY 1) AS counted USING (slot) ORDER BY 1"""

@@ -116,6 +116,13 @@ impl Decoder {
                 (ty, ..) => Value::Array(self.array(ty, bytes)?),
             },
         };
+        if oid == Type::BPCHAR.oid() && matches!(&value, Value::Text(text) if text.ends_with(' ')) {
+            // PostgreSQL ignores the padding in some uses and not in others, and our strings have no such rule.
+            return refuse(
+                state::FEATURE_NOT_SUPPORTED,
+                "a parameter of type char that ends in a space is not supported; trim it, or send it as varchar",
+            );
+        }
         Ok(Parameter { value, ..unbound(oid)? })
     }
 
