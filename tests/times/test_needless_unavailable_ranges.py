@@ -2,7 +2,6 @@
 from datetime import UTC, datetime, timedelta
 
 from cluster import NO_DETOURS, eventually, refused
-from known_issues import BugShown, open_bug, shows_the_bug
 
 
 def test_later_times_that_are_joined_by_or_at_a_snapshot_that_has_lost_rows(start_cluster):
@@ -27,7 +26,6 @@ def test_later_times_that_are_joined_by_or_at_a_snapshot_that_has_lost_rows(star
     assert count(f"ts >= '{since}' OR ts IS NULL") == 4
 
 
-@open_bug(3071, raises=BugShown)
 def test_the_local_day_after_a_lost_range(start_cluster):
     cluster = start_cluster(peers=28, flags=["--cell-size", 14, "--stripe-rows", 100, "--grace-seconds", 900, *NO_DETOURS])
     cells = [[peer for peer in range(28) if cluster.status(peer=peer)["cell"] == cell] for cell in (0, 1)]
@@ -38,5 +36,6 @@ def test_the_local_day_after_a_lost_range(start_cluster):
     cluster.kill(*cluster.most_dispensable(5, cells[1]))
     question = {"sql": "SELECT count(*) FROM traffic WHERE at::DATE = '2027-01-03'"}
     assert cluster.ask_with(question)["rows"] == [[100]]
-    with shows_the_bug("range_unavailable"):
-        assert cluster.ask_with(question | {"time_zone": "Europe/Oslo"})["rows"] == [[100]]
+    assert cluster.ask_with(question | {"time_zone": "Europe/Oslo"})["rows"] == [[100]]
+    # Its clocks are 14 hours ahead, so the lost rows are of that day.
+    assert refused(cluster.ask_with, question | {"time_zone": "Pacific/Kiritimati"}).code == "range_unavailable"

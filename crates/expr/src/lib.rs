@@ -52,7 +52,7 @@ pub use self::steady::Clock;
 pub use self::subnet::Subnet;
 pub use self::time_zone::TimeZone;
 pub use self::types::ValueType;
-pub use self::zone::{aligned_since, is_utc};
+pub use self::zone::{ZoneClocks, aligned_since, is_utc};
 
 const SECOND: i64 = 1_000_000;
 const MINUTE: i64 = 60 * SECOND;

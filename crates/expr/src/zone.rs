@@ -148,6 +148,26 @@ impl Zone {
     }
 }
 
+/// A zone's rules, read once for many spans of time.
+pub struct ZoneClocks(Zone);
+
+impl ZoneClocks {
+    pub fn of(zone: &str) -> Option<Self> {
+        zone.parse().ok().map(Self)
+    }
+
+    /// Ends within which they show all the instants from `first` to `last`. `None` if they change more than once meanwhile.
+    pub fn shown_during(&self, first: i64, last: i64) -> Option<(i64, i64)> {
+        let (Self(zone), years) = (self, 0..YEAR_2100 * SECOND);
+        (years.contains(&first) && years.contains(&last)).then_some(())?;
+        let changes = zone.0.following(within_reach(Timestamp(first)));
+        changes.take_while(|change| change.timestamp().as_microsecond() <= last).nth(1).is_none().then(|| {
+            let [before, after] = [first, last].map(|instant| zone.offset(Timestamp(instant)));
+            (first + before.min(after), last + before.max(after))
+        })
+    }
+}
+
 /// Whether `zone` is a name of UTC.
 pub fn is_utc(zone: &str) -> bool {
     zone.parse().is_ok_and(|zone: Zone| zone.is_utc())
@@ -176,6 +196,20 @@ pub fn aligned_since(zone: &str, width: i64) -> Option<i64> {
 mod tests {
     use super::*;
     use crate::{HOUR, MINUTE};
+
+    #[test]
+    fn the_clocks_show_every_instant_of_a_span_within_its_ends() {
+        // Oslo's go forward at this instant.
+        let (clocks, change) = (ZoneClocks::of("Europe/Oslo").unwrap(), 1_806_195_600 * SECOND);
+        assert_eq!(
+            clocks.shown_during(change - DAY, change - 1),
+            Some((change - 23 * HOUR, change - 1 + HOUR))
+        );
+        assert_eq!(clocks.shown_during(change - 1, change), Some((change - 1 + HOUR, change + 2 * HOUR)));
+        assert_eq!(clocks.shown_during(change, change), Some((change + 2 * HOUR, change + 2 * HOUR)));
+        assert_eq!(clocks.shown_during(change - DAY, change + 300 * DAY), None);
+        assert_eq!(clocks.shown_during(i64::MIN, change), None);
+    }
 
     #[test]
     fn buckets_of_utc_are_those_of_a_zone_only_after_its_last_odd_offset_or_change() {

@@ -3,8 +3,10 @@
 //! A stripe that has only such times is not sought, so a query can leave a lost range out of the middle of a table. Whatever
 //! is not understood here may be true, and rules nothing out.
 
+use std::collections::BTreeMap;
+
 use aggregate::Job;
-use expr::{Comparison, DAY, Expr, Literal, Node, Op, ValueType};
+use expr::{Comparison, DAY, Expr, Literal, Node, Op, ValueType, ZoneClocks};
 use layout::{ColumnId, Summary};
 
 use crate::plan::Span;
@@ -15,7 +17,11 @@ const MOST_BYTES: usize = 64 << 10;
 pub(crate) struct TimeFilters<'a> {
     time: Option<ColumnId>,
     filters: Vec<&'a Expr>,
+    zones: Zones<'a>,
 }
+
+/// The zones in which filters read the time, by name. Without its entry, a zone may be a day from UTC.
+type Zones<'a> = BTreeMap<&'a str, Option<ZoneClocks>>;
 
 /// What is known of an expression in all of some rows. False is 0, and true is 1.
 #[derive(Clone, Copy, PartialEq)]
@@ -34,7 +40,9 @@ impl<'a> TimeFilters<'a> {
         let may_tell = |filter: &&Expr| {
             filter.bytes() <= MOST_BYTES && time.is_some_and(|time| filter.columns().contains(&time))
         };
-        Self { time, filters: job.filters.iter().filter(may_tell).collect() }
+        let (filters, mut zones) = (Vec::from_iter(job.filters.iter().filter(may_tell)), Zones::new());
+        filters.iter().for_each(|filter| read_zones(filter, &mut zones));
+        Self { time, filters, zones }
     }
 
     /// A stripe's span of time, and `None` for its rows with no time, unless they are ruled out.
@@ -45,14 +53,19 @@ impl<'a> TimeFilters<'a> {
 
     /// For any row within a span, or else for one with no time.
     pub fn may_hold(&self, span: Option<Span>) -> bool {
-        self.filters.iter().all(|it| !matches!(self.know(it, span), FALSE | Known::Null))
+        // Most spans are too far from any edge for a zone's offset to matter, and that is slow to find.
+        let know = |filter| match self.know(filter, span, &Zones::new()) {
+            Known::Nothing if !self.zones.is_empty() => self.know(filter, span, &self.zones),
+            known => known,
+        };
+        self.filters.iter().all(|&filter| !matches!(know(filter), FALSE | Known::Null))
     }
 
     pub fn rule_out(&self, stripe: &Summary) -> bool {
         !self.filters.is_empty() && self.spans_of(stripe).next().is_none()
     }
 
-    fn know(&self, expr: &Expr, span: Option<Span>) -> Known {
+    fn know(&self, expr: &Expr, span: Option<Span>, zones: &Zones) -> Known {
         let (op, operands) = match &expr.node {
             Node::Column(column) if Some(*column) == self.time => {
                 return span.map_or(Known::Null, |(lo, hi)| Known::Within(lo.into(), hi.into()));
@@ -66,7 +79,7 @@ impl<'a> TimeFilters<'a> {
             Node::Apply(op, operands) => (op, &operands[..]),
             _ => return Known::Nothing,
         };
-        let know = |operand| self.know(operand, span);
+        let know = |operand| self.know(operand, span, zones);
         let are_alike = operands.iter().all(|operand| operand.ty == operands[0].ty);
         match (op, operands) {
             (Op::Or, _) => Known::any(operands.iter().map(know)),
@@ -86,12 +99,32 @@ impl<'a> TimeFilters<'a> {
                 know(time).map(|time| time.div_euclid(DAY.into()))
             }
             _ if let Some((time, drift)) = expr.drift() => match know(time) {
-                Known::Within(lo, hi) => Known::Within(lo - i128::from(drift), hi + i128::from(drift)),
+                Known::Within(lo, hi) => shown_during(expr, zones, lo, hi)
+                    .unwrap_or(Known::Within(lo - i128::from(drift), hi + i128::from(drift))),
                 other => other,
             },
             _ => Known::Nothing,
         }
     }
+}
+
+/// The zone, if it is what one's clocks show at an instant.
+fn zone_of(expr: &Expr) -> Option<&str> {
+    if let ("local_time", [zone, _]) = expr.as_call()? { zone.as_text() } else { None }
+}
+
+fn read_zones<'a>(expr: &'a Expr, zones: &mut Zones<'a>) {
+    if let Some(name) = zone_of(expr) {
+        zones.entry(name).or_insert_with(|| ZoneClocks::of(name));
+    }
+    expr.operands().iter().for_each(|operand| read_zones(operand, zones));
+}
+
+/// If `expr` reads the clocks of one of these `zones`, at instants from `lo` to `hi`.
+fn shown_during(expr: &Expr, zones: &Zones, lo: i128, hi: i128) -> Option<Known> {
+    let clocks = zones.get(zone_of(expr)?)?.as_ref()?;
+    let (lo, hi) = clocks.shown_during(lo.try_into().ok()?, hi.try_into().ok()?)?;
+    Some(Known::Within(lo.into(), hi.into()))
 }
 
 impl Known {
