@@ -263,14 +263,16 @@ impl Frequent {
         for ((&group, &cell), &weight) in cells.groups.iter().zip(&cells.values.words).zip(&cells.counts) {
             put(group as u32, cell as i32, weight.into());
         }
-        (0..).zip(&self.slacks).for_each(|(group, &slack)| put(group, SLACK, slack.into()));
+        let mut unnamed = vec![0; self.slacks.len()];
         for (entry, (&group, &word)) in self.candidates.groups.iter().zip(&values.words).enumerate() {
             let name = values
                 .heap
                 .get(word)
                 .map_or_else(|| [&[0], &word.to_le_bytes()[..]].concat(), |bytes| [&[1], bytes].concat());
             if name.len() > 8 * (LIMBS - 2) {
-                return Err(Error::TooLarge);
+                // Its excess joins the slack, which must not be zero: that says that every value is named.
+                unnamed[group as usize] = self.excesses[entry].max(unnamed[group as usize]).max(1);
+                continue;
             }
             let limb = |bytes: &[u8]| bytes.iter().rev().fold(0, |limb, &byte| limb << 8 | i128::from(byte));
             let head = [(self.candidates.counts[entry], 1), (self.excesses[entry], name.len() as i128)];
@@ -281,6 +283,9 @@ impl Frequent {
                     .dedup()
                     .for_each(|slot| put(group as u32, !(slot << LIMB_BITS | place), limb));
             }
+        }
+        for ((group, &slack), unnamed) in (0..).zip(&self.slacks).zip(unnamed) {
+            put(group, SLACK, i128::from(slack) + i128::from(unnamed));
         }
         Ok(())
     }

@@ -57,10 +57,11 @@ impl Candidate {
 
     /// From the counts of [`sql::write_census`]. Each counter of a sketch is a key of its sheet.
     fn largest_sheet(&self, keys: f64, of_aggregates: &[f64]) -> f64 {
-        // `approx_top_k` has five rows of 2,048 cells, and about eight counters for each of the 4,096 values that it may name.
+        // `approx_top_k` has five rows of 2,048 cells, and about eight counters for each value that it names.
+        // Each bucket names others, so in time that is all of them.
         let sheet = |(aggregate, &pairs): (&Aggregate, &f64)| match aggregate.function {
             Function::ApproxQuantile(_) => pairs,
-            Function::ApproxTopK(_) => 5.0 * pairs.min(2048.0 * keys) + 8.0 * pairs.min(4096.0 * keys),
+            Function::ApproxTopK(_) => 5.0 * pairs.min(2048.0 * keys) + 8.0 * pairs,
             _ => keys,
         };
         self.aggregates.iter().zip(of_aggregates).map(sheet).fold(keys, f64::max)
