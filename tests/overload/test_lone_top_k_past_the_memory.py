@@ -1,16 +1,13 @@
-"""One query, alone in the cluster, takes peers past the default 256 MiB. The rows came in small appends, and have no strings."""
+"""Bug 3047. No key stands out, so each lead looks at all its 2.4 million groups for the second attempt, and then pages them."""
 import numpy as np
 import pyarrow as pa
 
 from cluster import ARROW
-from known_issues import BugShown, fills_the_machine, open_bug, shows_the_bug
 from stress_tools import peaks_mib
 
 ROWS, APPEND_ROWS = 24_000_000, 250_000
 
 
-@fills_the_machine
-@open_bug(3047, every_time=False, raises=BugShown)
 def test_a_top_k_of_24_million_keys_keeps_to_the_memory(start_cluster):
     cluster = start_cluster(flags=["--threads", 1])
     cluster.ask("CREATE TABLE t (a INT, b INT, c SMALLINT)")
@@ -24,6 +21,4 @@ def test_a_top_k_of_24_million_keys_keeps_to_the_memory(start_cluster):
         cluster.deliver("t", sink.getvalue().to_pybytes(), ARROW)
     with peaks_mib(cluster) as peaks:
         assert cluster.rows("SELECT a, sum(b) FROM t GROUP BY a ORDER BY 2 DESC, 1 LIMIT 2", timeout_ms=85_000)[0][1] == b.max()
-    print(sorted(peaks.values()))
-    with shows_the_bug():
-        assert max(peaks.values()) <= 256
+    assert max(peaks.values()) <= 256, peaks

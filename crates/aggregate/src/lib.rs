@@ -23,7 +23,7 @@ pub use aggregation::{
     Wanted,
 };
 pub use expr::{Error, Result};
-pub use finish::Kept;
+pub use finish::{Kept, merge_sorted};
 pub use job::{Between, Job, Kind, Measure};
 pub use kernel::batch::{Batch, Input, Predicate};
 pub use kernel::group::{Grouper, Keys, Repeats};

@@ -1,14 +1,12 @@
 //! Answers an [`Aggregation`] at the root: chooses the rounds, and collects the finished groups.
 
-use std::sync::Arc;
-
 use arrow::array::{ArrayRef, AsArray};
 use arrow::datatypes::Float64Type;
 use expr::{Expr, check_expressions};
 use futures::channel::oneshot;
 use host::Priority;
 
-use crate::finish::{Contenders, Kept, Recipe, columns_at_root};
+use crate::finish::{Contenders, Kept, Pieces, Recipe};
 use crate::kernel::group::ANSWER_BYTES;
 use crate::rounds::{Groups, Pager, Ranged, Ranking, Step, at_least, leaders};
 use crate::{Aggregation, Ask, Bound, BoundKind, Error, Finished, Job, Partial, Result, Scatter};
@@ -42,12 +40,7 @@ impl Aggregation {
     }
 
     pub async fn run(&self, scatter: &dyn Scatter) -> Result<Finished> {
-        self.run_within(ANSWER_BYTES, scatter).await
-    }
-
-    /// Like [`Self::run`], with another limit on what the finished groups may take.
-    pub async fn run_within(&self, most_bytes: usize, scatter: &dyn Scatter) -> Result<Finished> {
-        self.collect(most_bytes, None, scatter).await?.ok_or(Error::Mismatch)
+        self.collect(None, scatter).await?.ok_or(Error::Mismatch)
     }
 
     /// Like [`Self::run`], but gives `None` if there are `many` groups or more, wanted or not. Large tasks are then ready
@@ -58,12 +51,11 @@ impl Aggregation {
         by: &[usize],
         scatter: &dyn Scatter,
     ) -> Result<Option<Finished>> {
-        self.collect(ANSWER_BYTES, self.may_go_by_ranges().then_some((many, by)), scatter).await
+        self.collect(self.may_go_by_ranges().then_some((many, by)), scatter).await
     }
 
     async fn collect(
         &self,
-        most_bytes: usize,
         if_few: Option<(usize, &[usize])>,
         scatter: &dyn Scatter,
     ) -> Result<Option<Finished>> {
@@ -76,7 +68,6 @@ impl Aggregation {
             scatter,
             job: &job,
             recipes: &recipes,
-            most_bytes,
             contenders: Contenders::new(self, &job),
             kept: Kept::new(self.wanted.clone(), job.keys.len(), absolute.len()),
         };
@@ -111,16 +102,16 @@ impl Aggregation {
     ) -> Result<S> {
         let ((job, recipes), all) = (self.plan()?, Groups::ALL);
         let mut pager = Pager::new(scatter, &job, &all, None);
-        while let Some((partial, groups)) = pager.next().await? {
-            let rows = partial.len();
-            if rows == 0 {
+        while let Some(page) = pager.next().await? {
+            if page.0.is_empty() {
                 continue;
             }
-            let columns = columns_at_root(scatter, &job, &recipes, (&Arc::new(partial), &groups)).await?;
-            let work = move || {
-                add(&mut state, Finished { rows, bounds: vec![None; columns.len()], columns }).map(|()| state)
-            };
-            state = compute(scatter, Priority::Normal, work).await?;
+            let mut pieces = Pieces::new(scatter, &job, &recipes, page);
+            while let Some((partial, columns)) = pieces.next().await? {
+                let priority = priority_of(partial.len());
+                let piece = Finished { rows: partial.len(), bounds: vec![None; columns.len()], columns };
+                state = compute(scatter, priority, move || add(&mut state, piece).map(|()| state)).await?;
+            }
         }
         Ok(state)
     }
@@ -138,7 +129,6 @@ struct Answer<'a> {
     scatter: &'a dyn Scatter,
     job: &'a Job,
     recipes: &'a [Recipe],
-    most_bytes: usize,
     contenders: Option<Contenders>,
     kept: Kept,
 }
@@ -158,8 +148,8 @@ impl Answer<'_> {
                 }
                 self.add_page(partial, &groups).await?;
                 let in_the_end = at_least(self.kept.rows(), share).saturating_mul(self.kept.least_growth());
-                if in_the_end > self.most_bytes {
-                    return Err(self.too_many());
+                if in_the_end > ANSWER_BYTES {
+                    return Err(too_many());
                 }
                 passes.extend(pager.later_passes());
             }
@@ -187,25 +177,24 @@ impl Answer<'_> {
         self.add(taken, listed.as_ref().unwrap_or(all)).await
     }
 
-    fn too_many(&self) -> Error {
-        Error::OverLimit(format!(
-            "an aggregate's groups would take over {} MiB at one peer; use fewer keys, add HAVING or ORDER BY with LIMIT, \
-             or have what reads them group, partition or join by one of their keys",
-            self.most_bytes >> 20
-        ))
+    async fn add(&mut self, partial: Partial, groups: &Groups) -> Result<()> {
+        let partial = if partial.is_empty() { Partial::empty(self.job) } else { partial };
+        partial.check(self.job)?;
+        let mut pieces = Pieces::new(self.scatter, self.job, self.recipes, (partial, groups.clone()));
+        while let Some((partial, columns)) = pieces.next().await? {
+            self.add_columns(&partial, columns).await?;
+        }
+        Ok(())
     }
 
-    async fn add(&mut self, partial: Partial, groups: &Groups) -> Result<()> {
-        let partial = Arc::new(if partial.is_empty() { Partial::empty(self.job) } else { partial });
-        partial.check(self.job)?;
-        let mut columns = columns_at_root(self.scatter, self.job, self.recipes, (&partial, groups)).await?;
-        for errors in self.recipes.iter().filter_map(|recipe| recipe.errors(&partial)) {
+    async fn add_columns(&mut self, partial: &Partial, mut columns: Vec<ArrayRef>) -> Result<()> {
+        for errors in self.recipes.iter().filter_map(|recipe| recipe.errors(partial)) {
             columns.push(errors?);
         }
         self.contenders.as_mut().map(|contenders| contenders.add(&columns)).transpose()?;
         self.keep(partial.len(), columns).await?;
         let bytes = self.kept.bytes();
-        if bytes > self.most_bytes { Err(self.too_many()) } else { self.scatter.make_room(bytes) }
+        if bytes > ANSWER_BYTES { Err(too_many()) } else { self.scatter.make_room(bytes) }
     }
 
     /// A client's expressions may take any time, so they are evaluated where they can be stopped.
@@ -214,10 +203,22 @@ impl Answer<'_> {
             return self.kept.add((rows, columns));
         }
         let mut kept = std::mem::take(&mut self.kept);
-        let priority = if rows < FEW_GROUPS { Priority::Urgent } else { Priority::Normal };
+        let priority = priority_of(rows);
         self.kept = compute(self.scatter, priority, move || kept.add((rows, columns)).map(|()| kept)).await?;
         Ok(())
     }
+}
+
+fn too_many() -> Error {
+    Error::OverLimit(format!(
+        "an aggregate's groups would take over {} MiB at one peer; use fewer keys, add HAVING or ORDER BY with LIMIT, \
+         or have what reads them group, partition or join by one of their keys",
+        ANSWER_BYTES >> 20
+    ))
+}
+
+fn priority_of(groups: usize) -> Priority {
+    if groups < FEW_GROUPS { Priority::Urgent } else { Priority::Normal }
 }
 
 pub(crate) async fn compute<T: Send + 'static>(

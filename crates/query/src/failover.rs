@@ -17,7 +17,7 @@ where
     let mut shortages = Shortages::default();
     let judge = |reply: Result<T, Failure>| match reply {
         Ok(value) => Some(Ok(value)),
-        Err(failure) => Some(shortages.judge(failure)).filter(Failure::is_final).map(Err),
+        Err(failure) => Some(shortages.judge(failure).for_good()).filter(Failure::is_final).map(Err),
     };
     net::first_of(candidates, ask, given_up, judge).await.unwrap_or(Err(Failure::Unable))
 }
@@ -39,7 +39,7 @@ impl Shortages {
                 self.disks += 1;
                 Failure::Unable
             }
-            other => other.for_good(),
+            other => other,
         }
     }
 }

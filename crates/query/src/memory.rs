@@ -15,13 +15,15 @@ use tokio::time::{sleep, timeout};
 use crate::Node;
 use crate::error::{Failure, QueryError};
 
-/// The most that one step's keys or states may take, however idle the peer. Chunks can be no shorter than a stripe.
+/// The most that one step's keys or states may take, however idle the peer. Chunks can be no shorter than a bulk load's stripe.
 const STEP_BYTES: usize = 96 << 20;
 /// The most strings that one stripe may add to a step's tables. Only an expression makes so many. The ten steps of such
 /// a stripe can be cut no shorter, and would fill their peers between them however idle those were.
 const STRIPE_TEXT_BYTES: usize = 32 << 20;
 /// So many keys and measures of rows may go into a step's tables before those are weighed again. Each adds some tens of bytes.
 pub(crate) const UNWEIGHED_VALUES: usize = 1 << 18;
+/// A smaller hash table fits into the slack above the budget.
+const LEAST_FORETOLD: usize = 4 << 20;
 /// More than a task has that was cut for stand-ins.
 const MOST_FETCHED_LINES: usize = 5 << 19;
 /// A large task begins only with this much to spare, so that few have to be given up halfway.
@@ -191,13 +193,28 @@ impl<'a> Growth<'a> {
         if self.unweighed < UNWEIGHED_VALUES { Ok(()) } else { self.weigh(bytes()) }
     }
 
+    /// Before a batch that makes hash tables of `to_come` bytes, which replace ones of half that. Keep it for the batch.
+    pub fn make_way(
+        &self,
+        to_come: usize,
+        bytes: impl FnOnce() -> usize,
+    ) -> Result<Option<Reservation>, Failure> {
+        if to_come < LEAST_FORETOLD {
+            return Ok(None);
+        }
+        let stripes = self.stripe + 1;
+        at_most_a_step(bytes() + to_come / 2, stripes)?;
+        self.memory.try_reserve(to_come).map(Some).map_err(|_| Failure::Lengthy { stripes })
+    }
+
     pub fn weigh(&mut self, bytes: usize) -> Result<(), Failure> {
         self.unweighed = 0;
         to_grow(self.memory, bytes, self.stripe + 1)
     }
 }
 
-/// For a step whose tables take `bytes` after so many `stripes`. They grow by doubling, though seldom all at once.
+/// For a step whose tables take `bytes` after so many `stripes`. Their vectors grow by doubling, though seldom all at once.
+/// Hash tables ask for more: see [`Growth::make_way`].
 pub(crate) fn to_grow(memory: &Memory, bytes: usize, stripes: usize) -> Result<(), Failure> {
     at_most_a_step(bytes, stripes)?;
     memory.try_room(bytes / 2).map_err(|_| Failure::Lengthy { stripes })

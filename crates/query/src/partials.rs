@@ -226,9 +226,15 @@ impl Partials {
         if let Some(&(_, stripes)) = self.lengthy.lock().iter().find(|(known, _)| *known == task) {
             return Err(Failure::Lengthy { stripes });
         }
-        let outcome = work.await;
+        let outcome = match work.await {
+            // Whichever limit a step has passed, the same rows in smaller stripes might have kept to it.
+            Err(Failure::Data(aggregate::Error::TooLarge)) if portion.share.has_a_long_section() => {
+                Err(Failure::Lengthy { stripes: portion.share.cuts.len() })
+            }
+            outcome => outcome,
+        };
         if let Err(Failure::Lengthy { stripes }) = outcome
-            && portion.share.cuts.len() > 1
+            && portion.share.may_be_cut()
         {
             let mut lengthy = self.lengthy.lock();
             lengthy.truncate(MOST_LENGTHY - 1);

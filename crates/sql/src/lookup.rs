@@ -6,14 +6,16 @@
 use std::iter::repeat_n;
 use std::sync::Arc;
 
-use aggregate::{Aggregate, Aggregation, Finished, Function, Job, Scatter, Wanted};
-use arrow::array::{ArrayRef, AsArray, Float64Array, UInt32Array};
+use aggregate::{Aggregate, Aggregation, Finished, Function, Job, Kept, Scatter, Wanted, merge_sorted};
+use arrow::array::{ArrayRef, AsArray, Float64Array, UInt32Array, new_empty_array};
 use arrow::compute::{SortOptions, take};
 use arrow::datatypes::{DataType, Float64Type, Int64Type};
 use datafusion::logical_expr::LogicalPlan;
 use expr::{Comparison, Error, Expr, Op, Result, ValueType, checkpoint};
+use host::Priority;
 use layout::{ColumnId, Table};
 
+use crate::above::compute;
 use crate::gather::{Leaf, convert_all};
 
 /// In an order that depends on their values alone.
@@ -24,9 +26,28 @@ pub async fn read_lookup(table: &Table, scatter: &dyn Scatter) -> Result<Finishe
         return Ok(rows);
     }
     let (aggregation, signs) = grouped_by(table, &Vec::from_iter(table.schema.ids()))?;
+    let keys = aggregation.keys.len();
     // The catalog has bounded them, though by another count. Only memory may refuse them, which the operator can raise.
-    let groups = aggregation.run_within(usize::MAX, scatter).await?;
-    let rows = with_duplicates(with_signs(groups, signs)?, |bytes| scatter.make_room(bytes))?;
+    // A group's count can be twice the size of its row, so each page is rid of those at once.
+    let add = move |parts: &mut Vec<_>, Finished { rows, columns, bounds }| {
+        let mut page = Kept::new(Wanted::default(), keys, 0);
+        page.add((rows, columns))?;
+        let (rows, columns) = page.finish()?;
+        let Finished { rows, columns, .. } = with_duplicates(Finished { rows, columns, bounds })?;
+        checkpoint(columns.iter().map(|column| column.get_buffer_memory_size()).sum())?;
+        parts.push((rows, columns));
+        Ok(())
+    };
+    let mut parts = aggregation.fold_pages(scatter, Vec::new(), add).await?;
+    if parts.is_empty() {
+        parts.push((0, aggregation.keys.iter().map(|key| new_empty_array(&key.ty.arrow())).collect()));
+    }
+    let priority = if parts.len() > 1 { Priority::Normal } else { Priority::Urgent };
+    let join = move || {
+        let (rows, columns) = merge_sorted(parts, keys)?;
+        with_signs(Finished { rows, bounds: vec![None; keys - signs], columns }, signs)
+    };
+    let rows = compute(scatter, priority, join).await?;
     scatter.cache_lookup(table, &rows);
     Ok(rows)
 }
@@ -40,8 +61,7 @@ pub async fn fold_lookup<S: Send + 'static>(
     add: fn(&mut S, Finished) -> Result<()>,
 ) -> Result<S> {
     let (aggregation, signs) = grouped_by(table, columns)?;
-    let add =
-        move |state: &mut S, groups| add(state, with_duplicates(with_signs(groups, signs)?, checkpoint)?);
+    let add = move |state: &mut S, groups| add(state, with_duplicates(with_signs(groups, signs)?)?);
     aggregation.fold_pages(scatter, state, add).await
 }
 
@@ -130,15 +150,12 @@ fn with_signs(mut groups: Finished, count: usize) -> Result<Finished> {
 }
 
 /// Repeats each group as often as its last column says, and leaves that column out.
-fn with_duplicates(
-    Finished { mut rows, mut columns, .. }: Finished,
-    make_room: impl FnOnce(usize) -> Result<()>,
-) -> Result<Finished> {
+fn with_duplicates(Finished { mut rows, mut columns, .. }: Finished) -> Result<Finished> {
     let counts = columns.pop().ok_or(Error::Mismatch)?;
     let counts = counts.as_primitive_opt::<Int64Type>().ok_or(Error::Mismatch)?.values();
     let total = counts.iter().sum::<i64>() as usize;
     if total > rows {
-        make_room(total * size_of::<u32>() * (1 + columns.len()))?;
+        checkpoint(total * size_of::<u32>() * (1 + columns.len()))?;
         let groups = (0..).zip(counts).flat_map(|(group, &count)| repeat_n(group, count as usize));
         let groups = UInt32Array::from_iter_values(groups);
         columns = columns.iter().map(|column| take(column, &groups, None)).collect::<Result<_, _>>()?;

@@ -1,20 +1,20 @@
 //! The aggregates that are made from each group's distinct values. Those come to the root a page at a time, each once and
 //! with its whole count.
 
-use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, Decimal128Array, StringArray, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, Decimal128Array, StringArray, new_null_array};
 use arrow::datatypes::Decimal128Type;
-use arrow::row::{RowConverter, SortField};
-use expr::{Expr, comparable};
+use expr::Expr;
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 
-use super::{Page, Recipe, integers, quantile_entries};
+use super::{Page, Recipe, integers};
 use crate::rounds::{Locator, Pager};
 use crate::state::{Ordered, State, Tally};
 use crate::{Error, Fraction, Result};
 
-/// The most that the root holds of them.
+/// The most that the root holds of them. A page of several groups that passes it is finished in [pieces](super::Pieces).
 const FREQUENCY_BYTES: usize = 32 << 20;
 
 pub(super) fn check_held(bytes: usize) -> Result<()> {
@@ -27,15 +27,38 @@ impl Recipe {
         page: Page<'_>,
         mut visit: impl FnMut(Tally) -> Result<()>,
     ) -> Result<()> {
-        // The measure that lists values is a recipe's last.
-        let measure = *self.measures.last().ok_or(Error::Mismatch)?;
-        let Some(scatter) = page.scatter else { return visit(page.partial.tally(measure)?.clone()) };
-        let mut locator = Locator::new(&page.partial.keys)?;
-        let mut pager = Pager::new(scatter, page.job, page.groups, Some(measure));
-        while let Some((values, _)) = pager.next().await? {
-            visit(locator.tally(values)?)?;
+        let mut tallies = pin!(self.tallies(page)?);
+        while let Some(tally) = tallies.try_next().await? {
+            visit(tally)?;
         }
         Ok(())
+    }
+
+    /// Like [`Self::each_tally`], for work that belongs on the compute pool.
+    pub(super) async fn fold_tallies<S: Send + 'static>(
+        &self,
+        page: Page<'_>,
+        state: S,
+        add: impl Fn(&mut S, Tally) -> Result<()> + Copy + Send + 'static,
+    ) -> Result<S> {
+        let add = |mut state, tally: Tally| {
+            page.compute(tally.bytes(), move || add(&mut state, tally).map(|()| state))
+        };
+        self.tallies(page)?.try_fold(state, add).await
+    }
+
+    fn tallies<'a>(&self, page: Page<'a>) -> Result<impl Stream<Item = Result<Tally>> + use<'a>> {
+        // The measure that lists values is a recipe's last.
+        let measure = *self.measures.last().ok_or(Error::Mismatch)?;
+        let Some(scatter) = page.scatter else {
+            return Ok(stream::iter([page.partial.tally(measure).cloned()]).left_stream());
+        };
+        let next = |(mut locator, mut pager): (Locator, Pager<'a>)| async move {
+            let Some((values, _)) = pager.next().await? else { return Ok(None) };
+            Ok(Some((locator.tally(values)?, (locator, pager))))
+        };
+        let pager = Pager::new(scatter, page.job, page.groups, Some(measure));
+        Ok(stream::try_unfold((Locator::new(&page.partial.keys)?, pager), next).right_stream())
     }
 
     async fn whole_tally(&self, page: Page<'_>) -> Result<Tally> {
@@ -75,24 +98,25 @@ impl Recipe {
     }
 
     pub(super) async fn mode(&self, page: Page<'_>, descending: bool) -> Result<ArrayRef> {
-        let mut best: Vec<Option<(u64, Vec<u8>)>> = vec![None; page.partial.len()];
-        self.each_tally(page, |tally| {
-            // Many groups may share one long string.
-            check_held(tally.values.named_bytes())?;
-            let values = tally.values.to_arrow(self.ty)?;
-            let mut ordered = Ordered::new(&values, &values)?;
-            for (entry, (group, count)) in tally.groups.into_iter().zip(tally.counts).enumerate() {
-                let value = ordered.write(entry);
+        let ty = self.ty;
+        let add = move |best: &mut Vec<Option<(u64, Vec<u8>)>>, tally: Tally| {
+            let (written, numbers) = Ordered::of_distinct(&tally.values, ty)?;
+            let mut held: usize = best.iter().flatten().map(|(_, value)| value.len()).sum();
+            for ((group, number), count) in tally.groups.into_iter().zip(numbers).zip(tally.counts) {
+                let (best, value) = (&mut best[group as usize], written.get(!i64::from(number)));
+                let value = value.ok_or(Error::Mismatch)?;
                 let beats = |(most, other): &(u64, Vec<u8>)| {
                     count > *most || count == *most && (value > other.as_slice()) == descending
                 };
-                if best[group as usize].as_ref().is_none_or(beats) {
-                    best[group as usize] = Some((count, value.to_vec()));
+                if best.as_ref().is_none_or(beats) {
+                    held += value.len();
+                    held -= best.replace((count, value.to_vec())).map_or(0, |(_, beaten)| beaten.len());
+                    check_held(held)?;
                 }
             }
-            check_held(best.iter().flatten().map(|(_, value)| value.len()).sum())
-        })
-        .await?;
+            Ok(())
+        };
+        let best = self.fold_tallies(page, vec![None; page.partial.len()], add).await?;
         Ordered::read(best.iter().map(|best| best.as_ref().map(|(_, value)| value.as_slice())), self.ty)
     }
 
@@ -116,48 +140,30 @@ impl Recipe {
         let State::Counts(small) = &page.partial.states[self.measures[1]] else {
             return Err(Error::Mismatch);
         };
-        let large = self.whole_tally(page).await?;
-        let values = large.values.to_arrow(self.ty)?;
-        let digits = values.as_primitive::<Decimal128Type>().values();
-        let mut negative = vec![0; small.len()];
-        for entry in (0..digits.len()).filter(|&entry| digits[entry] < 0) {
-            negative[large.groups[entry] as usize] += large.counts[entry];
-        }
+        let (mut negative, mut large) = (vec![0; small.len()], vec![0; small.len()]);
+        self.each_tally(page, |tally| {
+            let values = tally.values.to_arrow(self.ty)?;
+            let digits = values.as_primitive::<Decimal128Type>().values();
+            for ((group, count), &digits) in tally.groups.into_iter().zip(tally.counts).zip(digits) {
+                large[group as usize] += count;
+                negative[group as usize] += if digits < 0 { count } else { 0 };
+            }
+            Ok(())
+        })
+        .await?;
         let ranks = |(group, count): (usize, u64)| match q.rank(count + small[group]) {
             Some(rank) if rank <= negative[group] => (None, Some(rank)),
             Some(rank) if rank <= negative[group] + small[group] => (Some(rank - negative[group]), None),
             rank => (None, rank.map(|rank| rank - small[group])),
         };
-        let (among_small, among_large): (Vec<_>, Vec<_>) =
-            large.totals(small.len()).into_iter().enumerate().map(ranks).unzip();
+        let (among_small, among_large): (Vec<_>, Vec<_>) = large.into_iter().enumerate().map(ranks).unzip();
         let words = self.ranked(page, |group, _| among_small[group]).await?;
-        let found = words.into_iter().zip(large.seek(&among_large, digits));
-        let found = found
-            .map(|(word, entry)| word.map(i128::from).or(entry.map(|(entry, _)| digits[entry as usize])));
+        let large = match among_large.iter().any(Option::is_some) {
+            true => self.select(page, |group, _| among_large[group]).await?,
+            false => new_null_array(&self.ty.arrow(), small.len()),
+        };
+        let found = words.into_iter().zip(large.as_primitive::<Decimal128Type>());
+        let found = found.map(|(word, large)| word.map(i128::from).or(large));
         Ok(Arc::new(found.collect::<Decimal128Array>().with_data_type(self.ty.arrow())))
-    }
-
-    /// Strings, intervals and decimals of many places have no words to make histograms of, so each distinct one comes here.
-    pub(super) async fn quantile_of_frequencies(&self, page: Page<'_>, q: Fraction) -> Result<ArrayRef> {
-        let tally = self.whole_tally(page).await?;
-        // Many groups may share one long string, so each value is written out once.
-        let (mut places, mut firsts) = (BTreeMap::new(), Vec::new());
-        for (entry, &word) in (0..).zip(tally.values.words.iter()) {
-            places.entry(word).or_insert_with(|| {
-                firsts.push(entry);
-                firsts.len() as u32 - 1
-            });
-        }
-        let values = tally.values.take(&firsts).to_arrow(self.ty)?;
-        let sortable = comparable(&values)?;
-        let rows = RowConverter::new(vec![SortField::new(sortable.data_type().clone())])?
-            .convert_columns(&[sortable])?;
-        let order: Vec<_> = tally.values.words.iter().map(|word| rows.row(places[word] as usize)).collect();
-        let entries: Vec<_> = quantile_entries(&tally, page.partial.len(), q, &order).collect();
-        let chosen = Vec::from_iter(entries.iter().flatten().copied());
-        check_held(tally.values.take(&chosen).named_bytes())?;
-        let place = |entry: u32| places[&tally.values.words[entry as usize]];
-        let chosen: UInt32Array = entries.into_iter().map(|entry| entry.map(place)).collect();
-        Ok(arrow::compute::take(&values, &chosen, None)?)
     }
 }

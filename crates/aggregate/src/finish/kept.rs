@@ -11,12 +11,15 @@ use arrow::compute::{
     take_arrays,
 };
 use arrow::datatypes::DataType;
-use expr::{compact, comparable};
+use expr::{checkpoint, compact, comparable};
+use itertools::Itertools;
 
 use crate::{Error, Result, Sort, Top, Wanted};
 
 /// Formulas may make long strings, so they are computed for only so many groups before the worst are dropped.
 const AT_ONCE: usize = 2048;
+
+const MERGED_AT_ONCE: usize = 1 << 16;
 
 /// How many rows, and their columns.
 type Rows = (usize, Vec<ArrayRef>);
@@ -117,6 +120,30 @@ impl Kept {
         }
         Ok(())
     }
+}
+
+/// Rows that are in the order of their first `keys` columns within each part, in that order throughout. They are here twice at
+/// most, while a sort of narrow rows takes several times their size.
+pub fn merge_sorted(parts: Vec<Rows>, keys: usize) -> Result<Rows> {
+    if parts.len() <= 1 {
+        return join(parts);
+    }
+    let bytes = parts.iter().flat_map(|(_, columns)| columns).map(Array::get_buffer_memory_size).sum();
+    let ends = parts.iter().scan(0, |end, (rows, _)| Some(std::mem::replace(end, *end + rows)..*end));
+    let runs = Vec::from_iter(ends);
+    checkpoint(bytes)?;
+    let (_, columns) = join(parts)?;
+    checkpoint(bytes)?;
+    let order = LexicographicalComparator::try_new(&sort_columns(&columns, &[], keys)?)?;
+    let places = runs.into_iter().kmerge_by(move |&a, &b| order.compare(a, b).is_lt());
+    let mut merged = Vec::new();
+    for some in &places.chunks(MERGED_AT_ONCE) {
+        checkpoint(0)?;
+        let some = UInt32Array::from_iter_values(some.map(|row| row as u32).collect_vec());
+        merged.push((some.len(), take_arrays(&columns, &some, None)?));
+    }
+    drop(columns);
+    join(merged)
 }
 
 pub(crate) fn join(mut pages: Vec<Rows>) -> Result<Rows> {

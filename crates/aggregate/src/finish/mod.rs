@@ -7,6 +7,7 @@ mod kept;
 mod measures;
 mod numerics;
 mod page;
+mod selection;
 
 use std::sync::Arc;
 
@@ -16,10 +17,10 @@ use expr::words::{double, flip};
 use expr::{Expr, ValueType};
 
 pub(crate) use self::contenders::Contenders;
-pub use self::kept::Kept;
 pub(crate) use self::kept::join;
+pub use self::kept::{Kept, merge_sorted};
 use self::measures::measures_of;
-pub(crate) use self::page::{Page, columns_at_root};
+pub(crate) use self::page::{Page, Pieces};
 use crate::kernel::group::Column;
 use crate::rounds::{Ranking, Search, refine};
 use crate::state::{Dyadic, Ordered, State, Tally, frequent, hyperloglog, log_buckets};
@@ -129,7 +130,7 @@ impl Recipe {
             (Function::QuantileDisc(q), _) if self.ty == ValueType::Numeric => {
                 self.numeric_quantile(page, q).await
             }
-            (Function::QuantileDisc(q), _) => self.quantile_of_frequencies(page, q).await,
+            (Function::QuantileDisc(q), _) => self.select(page, |_, count| q.rank(count)).await,
             (Function::PercentileCont(percentile), _) => self.percentile(page, percentile).await,
             (Function::Mode { descending }, _) => self.mode(page, descending).await,
             (Function::BitAnd, _) => self.fold_bits(page, |a, b| a & b).await,

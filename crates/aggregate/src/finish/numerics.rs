@@ -47,7 +47,7 @@ impl Recipe {
     }
 
     /// The values are ranked by their nearest doubles, which keep their order. One more scan then fetches the values behind
-    /// the doubles that were found. Only if those differ must all distinct values come to the root.
+    /// the doubles that were found. Only if those differ must all distinct values pass through the root.
     pub(super) async fn numeric_quantile(&self, page: Page<'_>, q: Fraction) -> Result<ArrayRef> {
         let found = self.ranked(page, |_, count| q.rank(count)).await?;
         let Measure { argument: Some(nearest), filter, .. } = &page.job.measures[self.measures[0]] else {
@@ -84,7 +84,9 @@ impl Recipe {
             })
             .await?;
         match differ {
-            true => lister.quantile_of_frequencies(Page { job: &listing(filter.clone()), ..page }, q).await,
+            true => {
+                lister.select(Page { job: &listing(filter.clone()), ..page }, |_, count| q.rank(count)).await
+            }
             false => Numeric::array(exact.len(), |group| Ok(exact[group].take())),
         }
     }

@@ -20,6 +20,17 @@ use crate::{Error, Job, Partial, Result, Scatter};
 const INLINE_BYTES: usize = 128 << 10;
 /// Work on fewer waits for no scan.
 const URGENT_BYTES: usize = 8 << 20;
+/// The most that the strings of a piece's keys take, once each group has its own.
+const PIECE_BYTES: usize = 12 << 20;
+
+/// `None` for work that is done where it is.
+fn priority_of(bytes: usize) -> Option<Priority> {
+    match bytes {
+        ..INLINE_BYTES => None,
+        INLINE_BYTES..URGENT_BYTES => Some(Priority::Urgent),
+        _ => Some(Priority::Normal),
+    }
+}
 
 /// Some complete groups, and the means to ask more about them.
 #[derive(Clone, Copy)]
@@ -44,21 +55,67 @@ impl Page<'_> {
         }
         Ok(columns)
     }
+
+    /// Does `work` on so many `bytes`. A page that asks nobody is on the compute pool already.
+    pub(super) async fn compute<T: Send + 'static>(
+        self,
+        bytes: usize,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        match self.scatter.zip(priority_of(bytes)) {
+            Some((scatter, priority)) => compute(scatter, priority, work).await,
+            None => work(),
+        }
+    }
+}
+
+/// Makes the columns of a page at the root, for as many of its groups at a time as it can hold.
+///
+/// Peers cut pages by what travels, which has each string once and no group's distinct values. Only the root finds out what the
+/// columns take, and a `HAVING` or a `LIMIT` may yet drop nearly all of them.
+pub(crate) struct Pieces<'a> {
+    scatter: &'a dyn Scatter,
+    job: &'a Job,
+    recipes: &'a [Recipe],
+    left: Vec<(Partial, Groups)>,
+}
+
+impl<'a> Pieces<'a> {
+    pub fn new(
+        scatter: &'a dyn Scatter,
+        job: &'a Job,
+        recipes: &'a [Recipe],
+        page: (Partial, Groups),
+    ) -> Self {
+        Self { scatter, job, recipes, left: vec![page] }
+    }
+
+    /// Some more of the groups, with their columns.
+    pub async fn next(&mut self) -> Result<Option<(Arc<Partial>, Vec<ArrayRef>)>> {
+        while let Some((partial, groups)) = self.left.pop() {
+            let partial = Arc::new(partial);
+            if partial.len() <= 1 || partial.keys.named_bytes() <= PIECE_BYTES {
+                match columns_at_root(self.scatter, self.job, self.recipes, (&partial, &groups)).await {
+                    Err(Error::TooLarge) => {}
+                    columns => return Ok(Some((partial, columns?))),
+                }
+            }
+            let halves = compute(self.scatter, Priority::Urgent, move || groups.halves(&partial)).await?;
+            self.left.extend(halves.ok_or(Error::TooLarge)?);
+        }
+        Ok(None)
+    }
 }
 
 /// Like [`Page::columns`], for the I/O thread and a `partial` that has only the light states.
-pub(crate) async fn columns_at_root(
+async fn columns_at_root(
     scatter: &dyn Scatter,
     job: &Job,
     recipes: &[Recipe],
     (partial, groups): (&Arc<Partial>, &Groups),
 ) -> Result<Vec<ArrayRef>> {
     let (asking, local): (Vec<_>, Vec<_>) = recipes.iter().cloned().partition(Recipe::asks_again);
-    let priority = match partial.bytes().saturating_mul(recipes.len().max(1)) {
-        ..INLINE_BYTES => None,
-        INLINE_BYTES..URGENT_BYTES => Some(Priority::Urgent),
-        _ => Some(Priority::Normal),
-    };
+    let priority = priority_of(partial.bytes().saturating_mul(recipes.len().max(1)));
     let mut columns = match priority {
         None => Page::columns(job, partial, &local)?,
         Some(priority) => {

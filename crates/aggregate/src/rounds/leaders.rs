@@ -49,6 +49,8 @@ const WHOLE_TASK_BYTES: usize = 32 << 10;
 const WHOLE_LOCAL_BYTES: usize = 1 << 20;
 const WHOLE_MERGED_BYTES: usize = 4 << 20;
 const POOLS: usize = 1 << 15;
+/// Joining takes about 100 bytes for each group, and asks for no room.
+const JOINED_AT_ONCE: usize = 1 << 17;
 /// Far more than scores lose by being doubles.
 const ROUNDING: f64 = 1e-9;
 
@@ -239,7 +241,7 @@ impl Leaders {
     fn standings(self, partial: &Partial, tasks: u64) -> Result<(Standings, Option<Partial>)> {
         let depth = self.depth.saturating_mul((tasks as usize).min(MERGED_DEPTHS));
         let (sifted, rest) = match partial.keys.repeats {
-            true => self.sift(partial).map(|(likely, rest)| (Some(likely), rest))?,
+            true => self.sift(partial, depth).map(|(likely, rest)| (Some(likely), rest))?,
             false => (None, self.ranking.absent()),
         };
         let (contenders, mut podium) =
@@ -285,8 +287,8 @@ impl Leaders {
     }
 
     /// Where keys repeat, their scores are first pooled by hash, which bounds every key in a pool.
-    /// Returns the groups of the best pools, joined, and the most that any other key scores.
-    fn sift(self, partial: &Partial) -> Result<(Partial, f64)> {
+    /// Returns groups of the best pools, joined, among which are the first `depth`, and the most that any other key scores.
+    fn sift(self, partial: &Partial, depth: usize) -> Result<(Partial, f64)> {
         let (ranking, fingerprints) = (self.ranking, partial.keys.fingerprints());
         let (mut pools, mut is_bounded) = (vec![ranking.absent(); POOLS], true);
         ranking.score_each(partial, |group, score| {
@@ -296,9 +298,26 @@ impl Leaders {
         })?;
         let mut podium = Podium::new(self, if is_bounded { ranking.absent() } else { f64::INFINITY });
         pools.iter().enumerate().for_each(|(pool, &score)| podium.offer(pool, score));
-        let (_, rest) = podium.finish();
-        let likely = indices(fingerprints, |fingerprint| pools[usize::from(fingerprint) % POOLS] > rest);
-        Ok((partial.take(&likely, |measure| measure == ranking.measure)?, rest))
+        let (_, mut rest) = podium.finish();
+        let mut likely = indices(fingerprints, |fingerprint| pools[usize::from(fingerprint) % POOLS] > rest);
+        let joined = |groups: &[u32]| partial.take(groups, |measure| measure == ranking.measure);
+        if likely.len() <= JOINED_AT_ONCE {
+            return Ok((joined(&likely)?, rest));
+        }
+        // Pools of many keys rule little out. All of a key's groups have one fingerprint, and so are in one part.
+        let parts = likely.len().div_ceil(JOINED_AT_ONCE);
+        let part_of = |&group: &u32| usize::from(fingerprints[group as usize]) % parts;
+        likely.sort_by_key(part_of);
+        let mut best = Partial::default();
+        for part in likely.chunk_by(|a, b| part_of(a) == part_of(b)) {
+            let both = Partial::merge(vec![best, joined(part)?])?;
+            let mut podium = Podium::new(Self { depth, ..self }, rest);
+            ranking.score_each(&both, |group, score| podium.offer(group, score))?;
+            let named;
+            (named, rest) = podium.finish();
+            best = both.take(&Vec::from_iter(named.iter().map(|&(group, _)| group)), |_| true)?;
+        }
+        Ok((best, rest))
     }
 }
 

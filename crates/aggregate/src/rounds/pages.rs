@@ -32,6 +32,8 @@ const MOST_FLYING: usize = 8;
 const FIRST_PAGE_PARTS: usize = 8;
 /// A pass should leave no peer with more partial results than this.
 pub const PASS_BYTES: usize = 40 << 20;
+/// Keys are copied to be hashed.
+const HASHED_AT_ONCE: usize = 1 << 16;
 /// A page is a fair sample of the groups. From one of so many, the guess of their number is off by 3% on average.
 const SAMPLE_GROUPS: usize = 1024;
 /// So there are surely this part of as many as were guessed.
@@ -121,11 +123,30 @@ impl Groups {
         ((self.range.last - self.range.first) as f64 + 1.0) / 2f64.powi(64)
     }
 
+    /// A page of these groups as two, unless all its keys have one hash.
+    pub fn halves(&self, page: &Partial) -> Result<Option<[(Partial, Self); 2]>> {
+        let hashes = page.keys.hashes();
+        let Some((&first, &last)) = hashes.iter().minmax().into_option().filter(|(a, b)| a < b) else {
+            return Ok(None);
+        };
+        let middle = first.midpoint(last);
+        let half = |range: Hashes| {
+            let half = page.take(&indices(&hashes, |hash| range.contains(hash)), |_| true)?;
+            Ok::<_, Error>((half, Self { range, ..self.clone() }))
+        };
+        Ok(Some([half(Hashes { first, last: middle })?, half(Hashes { first: middle + 1, last })?]))
+    }
+
     /// Which of `keys` these are, each with its hash.
     pub(super) fn select(&self, keys: &Keys) -> Vec<(u32, u64)> {
+        self.select_among(keys, |_| {})
+    }
+
+    /// `narrow` may first drop some of the groups that the fingerprints of a range let through.
+    fn select_among(&self, keys: &Keys, narrow: impl FnOnce(&mut Vec<u32>)) -> Vec<(u32, u64)> {
         let mut listed: Vec<u64> = self.listed.iter().flatten().copied().map(u64::from_le_bytes).collect();
         listed.sort_unstable();
-        let likely = if self.listed.is_some() && keys.len() > listed.len() {
+        let mut likely = if self.listed.is_some() && keys.len() > listed.len() {
             let mut sieve = [0u64; 1 << 10];
             let bit = |fingerprint: u16| (usize::from(fingerprint / 64), 1 << (fingerprint % 64));
             listed.iter().map(|&hash| bit(Fingerprints::of(hash))).for_each(|(word, bit)| sieve[word] |= bit);
@@ -133,11 +154,18 @@ impl Groups {
         } else {
             indices(keys.fingerprints(), |fingerprint| self.range.may_contain(fingerprint))
         };
+        if self.listed.is_none() {
+            narrow(&mut likely);
+        }
         let is_wanted = |hash: u64| {
             self.range.contains(hash) && (self.listed.is_none() || listed.binary_search(&hash).is_ok())
         };
-        let hashes = keys.take(&likely).hashes();
-        likely.into_iter().zip(hashes).filter(|&(_, hash)| is_wanted(hash)).collect()
+        let mut chosen = Vec::new();
+        for some in likely.chunks(HASHED_AT_ONCE) {
+            let hashes = keys.take(some).hashes();
+            chosen.extend(some.iter().copied().zip(hashes).filter(|&(_, hash)| is_wanted(hash)));
+        }
+        chosen
     }
 }
 
@@ -169,6 +197,25 @@ fn shorten(mut chosen: Vec<(u32, u64)>, last: &mut u64, bytes_each: usize, room:
     chosen.into_iter().map(|(row, _)| row).collect()
 }
 
+/// Drops those of the `likely` rows that are surely beyond the end of the `page`th reply, before any is copied. Lowers `last`
+/// to match, and gives the page's room.
+fn foreshorten(
+    (likely, fingerprints): (&mut Vec<u32>, &[u16]),
+    last: &mut u64,
+    bytes_each: usize,
+    page: usize,
+) -> usize {
+    let room = room(page, likely.len() * bytes_each, TASK_BYTES);
+    let most = (room / bytes_each.max(1)).max(1);
+    if most < likely.len() {
+        let mut theirs = Vec::from_iter(likely.iter().map(|&row| fingerprints[row as usize]));
+        let greatest = *theirs.select_nth_unstable(most).1;
+        likely.retain(|&row| fingerprints[row as usize] <= greatest);
+        *last = Fingerprints::last_hash(greatest).min(*last);
+    }
+    room
+}
+
 /// The room for `bytes` in a reply to the `page`th question, which may have `most`.
 fn room(page: usize, bytes: usize, most: usize) -> usize {
     if page == 0 && bytes > most { most / FIRST_PAGE_PARTS } else { most }
@@ -196,8 +243,11 @@ pub(super) fn light_bytes(partial: &Partial, job: &Job) -> usize {
 
 pub(super) fn of_groups(partial: &Partial, job: &Job, groups: &Groups, page: usize) -> Result<Reply> {
     let (bytes_each, mut last) = (light_bytes(partial, job) / partial.len(), groups.range.last);
-    let chosen = groups.select(&partial.keys);
-    let room = room(page, chosen.len() * bytes_each, TASK_BYTES);
+    let mut foreseen = None;
+    let chosen = groups.select_among(&partial.keys, |likely| {
+        foreseen = Some(foreshorten((likely, partial.keys.fingerprints()), &mut last, bytes_each, page));
+    });
+    let room = foreseen.unwrap_or_else(|| room(page, chosen.len() * bytes_each, TASK_BYTES));
     let chosen = shorten(chosen, &mut last, bytes_each, room);
     let groups = partial.take(&chosen, |measure| job.measures[measure].kind.is_light())?;
     let source = Source { all: if page == 0 { partial.bytes() as u64 } else { 0 }, at_one_peer: 0 };
@@ -215,15 +265,7 @@ pub(super) fn of_values(
     let wanted = tally.paged.get(partial, tally, groups)?;
     let mut likely = indices(&wanted.fingerprints, |fingerprint| values.may_contain(fingerprint));
     let bytes_each = tally.bytes() / tally.groups.len().max(1);
-    let room = room(page, likely.len() * bytes_each, TASK_BYTES);
-    // What is surely beyond the page's end is not copied.
-    let most = (room / bytes_each.max(1)).max(1);
-    if most < likely.len() {
-        let mut theirs = Vec::from_iter(likely.iter().map(|&place| wanted.fingerprints[place as usize]));
-        let greatest = *theirs.select_nth_unstable(most).1;
-        likely.retain(|&place| wanted.fingerprints[place as usize] <= greatest);
-        last = last.min(Fingerprints::last_hash(greatest));
-    }
+    let room = foreshorten((&mut likely, &wanted.fingerprints), &mut last, bytes_each, page);
     if let Some(entries) = &wanted.entries {
         likely.iter_mut().for_each(|place| *place = entries[*place as usize]);
     }

@@ -378,6 +378,11 @@ impl Accumulator {
         self.state.bytes() + self.tallier.bytes() + self.hopefuls.bytes() + to_come
     }
 
+    /// See [`Grouper::bytes_to_come`](crate::Grouper::bytes_to_come).
+    pub fn bytes_to_come(&self, rows: usize) -> usize {
+        self.tallier.interner.bytes_to_come(rows)
+    }
+
     /// The part of [`Self::bytes`] that is strings. It takes no time to tell.
     pub fn text_bytes(&self) -> usize {
         self.extreme_bytes + self.tallier.interner.heap.bytes()

@@ -6,7 +6,7 @@
 use arrow::array::ArrayRef;
 use expr::{KeyColumns, ValueType, conform, distinguishable};
 
-use crate::kernel::group::Column;
+use crate::kernel::group::{Column, Heap};
 use crate::kernel::words::wide;
 use crate::{Error, Result};
 
@@ -23,6 +23,15 @@ impl Ordered {
             KeyColumns::new(&[conform(array, ValueType::from_arrow(array.data_type())?)?], false)
         };
         Ok(Self { parts: [keys(order)?, keys(values)?], key: Vec::new(), written: Vec::new() })
+    }
+
+    /// Each distinct value of a column behind itself, and each row's number among those. Many rows may share one long string.
+    pub fn of_distinct(column: &Column, ty: ValueType) -> Result<(Heap, Vec<u32>)> {
+        let (distinct, numbers) = column.distinct();
+        let (values, mut written) = (distinct.to_arrow(ty)?, Heap::default());
+        let mut ordered = Self::new(&values, &values)?;
+        (0..distinct.words.len()).for_each(|row| _ = written.push(ordered.write(row)));
+        Ok((written, numbers))
     }
 
     pub fn write(&mut self, row: usize) -> &[u8] {

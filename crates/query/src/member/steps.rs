@@ -193,7 +193,10 @@ impl Number {
                     numbers.truncate(start);
                     if keyed {
                         let before = grouping.grouper().text_bytes();
+                        let to_come = grouping.grouper().bytes_to_come(batch.rows);
+                        let room = growth.make_way(to_come, || grouping.bytes())?;
                         grouping.number(batch, &mut numbers)?;
+                        drop(room);
                         growth.add_text(before, grouping.grouper().text_bytes())?;
                         growth.add_values(batch.rows * keys.len(), || grouping.bytes())?;
                     }
@@ -274,10 +277,13 @@ pub(super) fn update(
 ) -> Result<(), Failure> {
     let mut present = Present::default();
     (0..accumulators.len()).try_for_each(|place| {
+        let to_come = accumulators[place].bytes_to_come(batch.rows);
+        let room = growth.make_way(to_come, || key_bytes + bytes_of(accumulators))?;
         let accumulator = &mut accumulators[place];
         let before = accumulator.text_bytes();
         let (rows, numbers) = present.rows_for(accumulator, batch, numbers);
         accumulator.update(rows, numbers, groups)?;
+        drop(room);
         growth.add_text(before, accumulator.text_bytes())?;
         growth.add_values(batch.rows, || key_bytes + bytes_of(accumulators))
     })

@@ -1,12 +1,14 @@
 //! What relays and members work out alike, from the job, the schema and the directories.
 
 mod place;
+mod section;
 mod share;
 mod steps;
 
 pub(crate) use place::{
     candidates, failure_of_all, first_place, is_blind_lead, leads, prefers_mirrors, usual_lead,
 };
+pub(crate) use section::Section;
 pub(crate) use share::{
     Bounds, Cut, Grain, Reach, Share, Span, contains, hour_of, is_whole_hours, overlaps, share_of,
 };

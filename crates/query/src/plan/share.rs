@@ -12,6 +12,7 @@ use pack::Selection;
 use rebuild::Scan;
 use serde::{Deserialize, Serialize};
 
+use super::Section;
 use crate::error::{Failure, unable};
 
 /// Judging all of a stripe's zones at once costs as much as so many looks at one, and another for every so many zones.
@@ -35,14 +36,16 @@ pub(crate) enum Grain {
     Hour,
 }
 
-/// How the job's time window cuts one stripe.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// How one stripe is cut, by the job's time window and among tasks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Cut {
     /// Some of its zones may lie across an end of the window or of the hole. If not, the window holds the whole stripe,
     /// or is of whole hours.
     pub ragged: bool,
     /// A rollup answers for its rows of these times.
     pub hole: Option<Span>,
+    /// The lines that a task takes. Before version 5 it is the default.
+    pub section: Section,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,7 +64,35 @@ mod few_kinds {
     use serde::de::Error;
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-    use super::Cut;
+    use super::{Cut, Section, Span};
+
+    /// The first two have the bytes of the `bool` that versions 3 and 4 have here. They cannot read the third.
+    #[derive(Serialize, Deserialize)]
+    enum Form {
+        Smooth,
+        Ragged,
+        InSections { ragged: bool, section: Section },
+    }
+
+    type Kind = (Form, Option<Span>);
+
+    fn to_kind(Cut { ragged, hole, section }: Cut) -> Kind {
+        match ragged {
+            _ if section != Section::default() => (Form::InSections { ragged, section }, hole),
+            false => (Form::Smooth, hole),
+            true => (Form::Ragged, hole),
+        }
+    }
+
+    fn from_kind(&(ref form, hole): &Kind) -> Option<Cut> {
+        match *form {
+            Form::Smooth => Some(Cut { hole, ..Cut::default() }),
+            Form::Ragged => Some(Cut { ragged: true, hole, ..Cut::default() }),
+            Form::InSections { ragged, section } => {
+                section.is_sound().then_some(Cut { ragged, hole, section })
+            }
+        }
+    }
 
     pub fn serialize<S: Serializer>(cuts: &[Cut], serializer: S) -> Result<S::Ok, S::Error> {
         let mut kinds = Vec::new();
@@ -72,12 +103,12 @@ mod few_kinds {
             })
         };
         let numbers: Vec<usize> = cuts.iter().map(number).collect();
-        (kinds, numbers).serialize(serializer)
+        (Vec::from_iter(kinds.into_iter().map(to_kind)), numbers).serialize(serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Cut>, D::Error> {
-        let (kinds, numbers) = <(Vec<Cut>, Vec<usize>)>::deserialize(deserializer)?;
-        let cuts: Option<_> = numbers.into_iter().map(|number| kinds.get(number).copied()).collect();
+        let (kinds, numbers) = <(Vec<Kind>, Vec<usize>)>::deserialize(deserializer)?;
+        let cuts: Option<_> = numbers.into_iter().map(|number| from_kind(kinds.get(number)?)).collect();
         cuts.ok_or_else(|| D::Error::custom("a share names a cut that it lacks"))
     }
 }
@@ -130,6 +161,16 @@ impl Share {
         sound.then_some(()).ok_or_else(|| unable("a share does not fit its table"))
     }
 
+    /// Whether it has more of some stripe than the shortest task would.
+    pub fn has_a_long_section(&self) -> bool {
+        self.cuts.iter().any(|cut| cut.section.may_be_cut())
+    }
+
+    /// Whether its rows could be asked for in several tasks.
+    pub fn may_be_cut(&self) -> bool {
+        self.cuts.len() > 1 || self.has_a_long_section()
+    }
+
     /// What must be done for a zone with these times, or `None` if it has no row of this share. `settled` says that
     /// its other bounds settle the filter.
     #[inline]
@@ -180,8 +221,8 @@ impl Share {
         zones
     }
 
-    /// The lines in which `slice` has a row of a [chosen](Share::chosen) zone, of the `zones` that were named. If there are
-    /// none, the selection is of no lines.
+    /// The section's lines in which `slice` has a row of a [chosen](Share::chosen) zone, of the `zones` that were named. If there
+    /// are none, the selection is of no lines.
     pub fn lines(
         &self,
         stripe: usize,
@@ -193,7 +234,12 @@ impl Share {
     ) -> Selection {
         let chosen = self.chosen_for(slice, stripe, directory, visible, wanted);
         let lines = if chosen.is_empty() { Selection::default() } else { directory.lines_of(&chosen, slice) };
-        if lines.is_empty() { Selection::default() } else { lines.resized(directory.lines_before(zones)) }
+        if lines.is_empty() {
+            return Selection::default();
+        }
+        let mut lines = lines.resized(directory.lines_before(zones));
+        self.cuts[stripe].section.narrow(&mut lines);
+        if lines.is_empty() { Selection::default() } else { lines }
     }
 
     /// A bit for each zone: whether its reach is `wanted`, and it is among the first `visible`.
@@ -244,7 +290,7 @@ impl Share {
 
     /// The window, unless every zone of the stripe is in it, and none in a hole.
     fn cutting_window(&self, stripe: usize, directory: &Directory) -> Option<Span> {
-        let Cut { ragged, hole } = self.cuts[stripe];
+        let Cut { ragged, hole, .. } = self.cuts[stripe];
         // Only a window of whole hours can pass between zones. Any other that the relay has not marked holds the stripe,
         // whose times then need not be unpacked.
         let holds_all = |window| !ragged && !is_whole_hours(window) || directory.is_within(window);
@@ -428,7 +474,11 @@ mod tests {
                     stripes: Vec::new(),
                     snapshot: Snapshot(random.random_range(30..90)),
                 },
-                cuts: vec![Cut { ragged: true, hole: random.random_bool(0.5).then_some(hole) }],
+                cuts: vec![Cut {
+                    ragged: true,
+                    hole: random.random_bool(0.5).then_some(hole),
+                    ..Cut::default()
+                }],
                 bounds: Bounds {
                     time: random.random_bool(0.9).then_some(window),
                     index: random.random_bool(0.3).then_some(range).into_iter().collect(),

@@ -59,7 +59,9 @@ impl<'a> Dispatch<'a> {
                         dispatch.gathered.add(reply, relay.node).await?;
                         dispatch.quiet_since = Instant::now();
                     }
-                    Action::Finish(outcome) => return outcome.map(|()| dispatch.end()),
+                    Action::Finish(outcome) => {
+                        return outcome.map(|()| dispatch.end()).map_err(Failure::for_good);
+                    }
                     action => dispatch.act(action),
                 }
             }

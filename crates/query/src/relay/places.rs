@@ -84,7 +84,8 @@ impl Work for Places<'_> {
 
     fn fingerprint(&self, pending: &Pending) -> u64 {
         let portion = &pending.task.portion;
-        let stripes = portion.share.scan.stripes.iter().map(|name| Digest::EMPTY.mix(name.id.0).0);
+        let stripes = portion.share.scan.stripes.iter().zip(&portion.share.cuts);
+        let stripes = stripes.map(|(name, cut)| cut.section.fingerprint(name.id));
         let of_slice = Digest::EMPTY.mix(portion.slice.0.into()).mix(portion.part.into()).0;
         stripes.fold(0, u64::wrapping_add).wrapping_mul(of_slice | 1)
     }

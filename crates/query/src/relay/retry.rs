@@ -27,10 +27,15 @@ impl Places<'_> {
         for (mut task, failure) in failed {
             match task.shortages.judge(failure) {
                 Failure::NotBegun => again.push(task),
-                Failure::Lengthy { stripes } if task.stripes() > 1 => {
+                Failure::Lengthy { stripes } if task.task.portion.share.may_be_cut() => {
                     task.task.portion.size = Size::Costly;
-                    again.extend(task.in_chunks((stripes / CHUNKS).clamp(1, task.stripes() - 1)));
+                    again.extend(match task.stripes() {
+                        1 => task.in_sections(CHUNKS),
+                        all => task.in_chunks((stripes / CHUNKS).clamp(1, all - 1)),
+                    });
                 }
+                // It becomes the query's fault only if these are no rivals, which may lack room because of the batch that they repeat.
+                failure @ Failure::NoDisk { .. } => return Err(failure),
                 failure if failure.ends_the_query() => return Err(failure),
                 failure if failure.is_final() => stuck.push((task, failure)),
                 _ => {

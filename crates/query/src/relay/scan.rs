@@ -21,7 +21,7 @@ use super::{Relay, Wanted};
 use crate::Route;
 use crate::error::Failure;
 use crate::merge::Gathered;
-use crate::plan::{Cut, Share, contains, is_whole_hours};
+use crate::plan::{Cut, Section, Share, contains, is_whole_hours};
 
 /// Tasks that take so many times their work, and this much more, may be waiting for members that are gone.
 const OVERDUE: u32 = 10;
@@ -100,11 +100,14 @@ impl Relay<'_> {
 
     pub(super) fn cut(&self, stripe: &Wanted) -> Cut {
         let hole = stripe.hole;
-        let Summary { time, untimed, hourly, .. } = stripe.summary;
+        let Summary { time, untimed, hourly, weight, .. } = stripe.summary;
         let cuts = |window| hole.is_some() || untimed || time.is_some_and(|time| !contains(window, time));
         // The hole of such a window is whole hours too.
         let cuts_a_zone = |window| cuts(window) && !(hourly && is_whole_hours(window));
-        Cut { ragged: self.bounds.time.is_some_and(cuts_a_zone), hole }
+        let section = Some(Section::all_of(weight))
+            .filter(|all| all.may_be_cut() && self.node.net.gate().active >= format::V5)
+            .unwrap_or_default();
+        Cut { ragged: self.bounds.time.is_some_and(cuts_a_zone), hole, section }
     }
 
     pub(super) fn share(&self, group: &Group, stripes: &[&Wanted], linear: Option<&Linear>) -> Share {

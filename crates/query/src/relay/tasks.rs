@@ -16,7 +16,7 @@ use super::{Relay, Wanted};
 use crate::Route;
 use crate::error::Failure;
 use crate::failover::Shortages;
-use crate::plan::{Grain, Needs, SMALL_STEP, Share, Steps, share_of};
+use crate::plan::{Cut, Grain, Needs, SMALL_STEP, Share, Steps, share_of};
 use crate::protocol::{Avoided, Portion, Size, Task};
 
 /// About how many rows one task scans. Smaller tasks repeat their keys; larger ones leave cores idle.
@@ -215,6 +215,21 @@ impl Pending {
 
     pub fn in_chunks(&self, stripes: usize) -> Vec<Pending> {
         self.split(|place, _| place / stripes).map(|(_, part)| part).collect()
+    }
+
+    /// A task of one stripe, in at most so many parts.
+    pub fn in_sections(&self, most: usize) -> Vec<Pending> {
+        let whole = &self.task.portion.share;
+        let [cut] = whole.cuts[..] else { unreachable!("a task of several stripes is cut between them") };
+        let sections = cut.section.cut(most);
+        let cost = self.cost / sections.len() as u32;
+        let part = |section| {
+            let mut part = Pending { cost, ..self.clone() };
+            part.task.portion.share =
+                Encoded::new(Share { cuts: vec![Cut { section, ..cut }], ..Share::clone(whole) });
+            part
+        };
+        sections.map(part).collect()
     }
 
     pub fn by_stand_in(&self) -> Vec<Pending> {

@@ -174,6 +174,11 @@ impl Interner {
     pub fn bytes(&self) -> usize {
         self.heap.bytes() + self.index.as_ref().map_or(0, WordIndex::bytes)
     }
+
+    /// See [`WordIndex::bytes_to_come`].
+    pub fn bytes_to_come(&self, more: usize) -> usize {
+        self.index.as_ref().map_or(0, |index| index.bytes_to_come(more))
+    }
 }
 
 impl Namer for Interner {

@@ -74,6 +74,16 @@ impl WordIndex {
         }
     }
 
+    /// What it will allocate beside its present table, if so many `more` words are all new.
+    pub fn bytes_to_come(&self, more: usize) -> usize {
+        match &self.cells {
+            Cells::Hashed(slots) if is_crowded(slots, (self.len - self.first) as usize + more) => {
+                size_of_val(&slots[..]) * growth_factor(slots)
+            }
+            _ => 0,
+        }
+    }
+
     /// Appends each word's number to `numbers`, and returns the rows that brought new ones.
     pub fn number(&mut self, words: &[u64], numbers: &mut Vec<u32>) -> Vec<u32> {
         let (mut fresh, mut missed) = (Vec::new(), [0u8; CHUNK]);
@@ -120,7 +130,7 @@ impl WordIndex {
     fn make_room(&mut self) {
         let forgets = self.may_forget && self.len < MOST_WHILE_FORGETTING;
         match &mut self.cells {
-            Cells::Hashed(slots) if ((self.len - self.first) as usize + CHUNK) * 2 > slots.len() => {
+            Cells::Hashed(slots) if is_crowded(slots, (self.len - self.first) as usize) => {
                 if forgets && slots.len() == RECENT_SLOTS {
                     (self.cells, self.has_forgotten) = (Cells::Recent(std::mem::take(slots)), true);
                 } else {
@@ -235,9 +245,17 @@ fn claim(slots: &mut [[u32; 3]], word: u64) -> &mut u32 {
     cell
 }
 
+/// Whether a table with so many `words` must grow before another chunk.
+fn is_crowded(slots: &[[u32; 3]], words: usize) -> bool {
+    (words + CHUNK) * 2 > slots.len()
+}
+
+fn growth_factor(slots: &[[u32; 3]]) -> usize {
+    if slots.len() < 1 << 18 { 4 } else { 2 }
+}
+
 fn grow(slots: &mut Vec<[u32; 3]>) {
-    let factor = if slots.len() < 1 << 18 { 4 } else { 2 };
-    let larger = cleared(slots.len() * factor);
+    let larger = cleared(slots.len() * growth_factor(slots));
     let old = std::mem::replace(slots, larger);
     each_where(&old, |slot| slot[2] != 0, |place| *claim(slots, word_in(&old[place])) = old[place][2]);
 }
@@ -245,6 +263,18 @@ fn grow(slots: &mut Vec<[u32; 3]>) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_table_grows_only_as_it_has_foretold() {
+        let (mut index, mut growths) = (WordIndex::hashed_for(4096), 0);
+        for first in (0..600_000).step_by(4096) {
+            let (before, to_come) = (index.bytes(), index.bytes_to_come(4096));
+            index.number(&Vec::from_iter(first..first + 4096), &mut Vec::new());
+            assert!([before, to_come].contains(&index.bytes()));
+            growths += usize::from(to_come > 0);
+        }
+        assert!((4..=10).contains(&growths), "{growths}");
+    }
 
     #[test]
     fn an_array_keeps_its_numbers_when_they_outgrow_short_cells() {

@@ -54,7 +54,15 @@ impl Column {
 
     /// What its strings take once each row has its own copy.
     pub fn named_bytes(&self) -> usize {
-        self.words.iter().filter_map(|&word| self.heap.get(word)).map(<[u8]>::len).sum()
+        let words = if self.heap.is_empty() { &[] } else { &self.words[..] };
+        words.iter().filter_map(|&word| self.heap.get(word)).map(<[u8]>::len).sum()
+    }
+
+    /// Each of its words once, and each row's number among those.
+    pub fn distinct(&self) -> (Self, Vec<u32>) {
+        let (mut numberer, mut numbers) = (Numberer::new(1), Vec::new());
+        numberer.number(&[self.view()], self.words.len(), &mut numbers);
+        (Self { heap: self.heap.clone(), ..numberer.finish().columns.swap_remove(0) }, numbers)
     }
 
     /// Takes along only the part of the heap that the rows name.
@@ -206,7 +214,7 @@ impl Keys {
             return Err(Error::Mismatch);
         }
         // Many groups may share one long string, which each will now have a copy of.
-        if self.columns.iter().map(Column::named_bytes).sum::<usize>() > ANSWER_BYTES {
+        if self.named_bytes() > ANSWER_BYTES {
             return Err(Error::TooLarge);
         }
         self.columns.iter().zip(keys).map(|(column, key)| column.to_arrow(key.ty)).collect()
@@ -226,6 +234,11 @@ impl Keys {
 
     pub fn bytes(&self) -> usize {
         self.columns.iter().map(Column::bytes).sum()
+    }
+
+    /// See [`Column::named_bytes`].
+    pub(crate) fn named_bytes(&self) -> usize {
+        self.columns.iter().map(Column::named_bytes).sum()
     }
 
     /// The keys of `len` groups, from parts that each have some of their columns, and say which.

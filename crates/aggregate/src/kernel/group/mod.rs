@@ -130,6 +130,14 @@ impl Grouper {
         self.numberer.bytes() + self.keys.iter().map(of_key).sum::<usize>()
     }
 
+    /// The larger hash tables that so many more `rows` can make it allocate. As a rule there are none.
+    pub fn bytes_to_come(&self, rows: usize) -> usize {
+        let of_key = |key: &Key| {
+            key.interner.bytes_to_come(rows) + key.buckets.as_ref().map_or(0, |it| it.bytes_to_come(rows))
+        };
+        self.numberer.bytes_to_come(rows) + self.keys.iter().map(of_key).sum::<usize>()
+    }
+
     /// The part of [`Self::bytes`] that is strings.
     pub fn text_bytes(&self) -> usize {
         self.keys.iter().map(|key| key.interner.heap.bytes()).sum()

@@ -129,6 +129,15 @@ impl Numberer {
         index + self.columns.iter().map(Column::bytes).sum::<usize>()
     }
 
+    /// See [`WordIndex::bytes_to_come`].
+    pub fn bytes_to_come(&self, more: usize) -> usize {
+        match &self.index {
+            Index::Packed(index) => index.bytes_to_come(more),
+            Index::Tuples(table) if table.len() + more > table.capacity() => 2 * table.allocation_size(),
+            Index::Tuples(_) => 0,
+        }
+    }
+
     pub fn finish(mut self) -> Keys {
         // They may be kept for later rounds, and are weighed by their length.
         self.columns.iter_mut().for_each(|column| column.words.shrink_to_fit());
@@ -202,6 +211,8 @@ impl Numberer {
     }
 
     pub(super) fn reindex(&mut self) {
+        // The old table goes before the new one is made.
+        self.index = Index::Tuples(HashTable::new());
         let kept: Vec<Words> = self.columns.iter().map(Column::view).collect();
         self.index = if self.width() <= 64 {
             let mut index = match self.suits_array() {
