@@ -35,7 +35,7 @@ A request that revokes its own token may be delivered twice, and the second deli
 | `DeleteExpired` | Then delete them for good | Only what the leader would purge itself on full disks |
 | `Purge` | Make an administrator's slip final | Only at its age, or if the peers of a cell tell the leader themselves that they are full. `SetFull` can be forged |
 | `Tick` | Age the trash by a day at once | Cut down to the time that the leader has seen pass, with a credit of 10 minutes. An allowance for each tick would have been multiplied by sending many |
-| `RevokePeer`, which peers repeat after a `recover` | Revoke five members of a group, which loses its rows | Only while a recovery is open. Asking for five witnesses would have lost a revocation that only one peer remembers |
+| `RevokePeer`, which peers repeat after a `recover` | Revoke five members of a group, which loses its rows | Only while a recovery is open, and since version 5 only with [a proof](proofs-of-revocations.md) |
 
 `Move` with forged `Holds` looked as bad, and is not: a member deletes a fragment only once its successor has said to it directly that it holds it.
 

@@ -11,8 +11,8 @@ Each peer also lists the tokens that it has seen revoked, and revokes them again
 For a while it took five peers to refuse the token that runs the recovery, since one stolen peer could otherwise keep the cluster down. So a revoked administrator could still run it.
 The two cases look alike to the peers, but only the operator can write to a peer's disk. Now one peer's word counts, the recovering peer logs whose it is, and a file `disbelieve-pN` in its directory has that peer passed over.
 A tester found that nobody could recover if the administrators had changed in the lost end, and only the copies had the new token. So the recovering peer goes by its own copy too. Any peer that names a revocation has a list with a valid administrator.
-A restore brings back the tokens of its backup, as it does all else.
+Since version 5 a revocation has a proof, and one peer's word no longer counts ([bug 3061](3061-revoked-tokens-come-back.md)).
 
-**Cost.** A stolen peer can hold a recovery up until the operator makes that file. From a recovery until its given-up rows are purged, it can revoke any token but the last administrator's.
+**Cost.** Before version 5 is final, a stolen peer can hold a recovery up until the operator makes that file. From a recovery until its given-up rows are purged, it can revoke any token but the last administrator's.
 
 **Tests.** `recovery/test_what_recover_leaves.py` and `recovery/test_revoked_tokens.py`.

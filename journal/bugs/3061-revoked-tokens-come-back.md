@@ -2,15 +2,24 @@
 
 **Partly fixed.** Found by an independent review of the documents, and as a lead by a tester of the operator's tools.
 
-**Fixed.** A directory that had `restore` and no copy kept the abandoned history's list of tokens. A `recover` at that peer took the list, and one elsewhere took its word that every newer token was revoked.
-Such a list is now replaced at the first view, and until then needs four others. See [the present history](../present-history.md).
+**How it showed.** `recover` lost a revocation if no peer that knew of it was back before the given-up rows were purged. Until then any peer could revoke tokens and peers, a stolen one too. A restore undid every revocation since the backup, whoever knew of it.
+And a directory that had `restore` and no copy kept the abandoned history's list of tokens, which a later `recover` believed.
 
-**What is left.** Nothing has been tried for these.
+**Cause.** A peer had nothing but its word for a revocation. The leader took that for a while, which was too long against a thief and too short for a late peer.
 
-- A restore undoes the revocations since the backup. No copy knows of them, and the command would have to be told.
-- `recover` loses a revocation if no peer that knows of it is back before the given-up rows are purged.
-- So that a late peer can repeat one, any peer may revoke tokens until then, a stolen one too.
+**Fix.** Five peers sign each revocation, and every peer keeps that proof (`catalog::revocations`, [the design](../proofs-of-revocations.md)). It is answered once most arbiters have it.
+One holder has it repeated at any later time, after a restore too, and the leader takes no revocation from a peer without one. The manual's restore keeps `revocations/`.
+The abandoned list is replaced at the first view ([the present history](../present-history.md)).
 
-**Meanwhile.** Check `shardcount token list` after either command, and purge the given-up rows soon.
+**Cost.** About 2.5 KB for each revocation on every peer, two new requests, and three more rounds of calls in `token revoke`. All of it waits until version 5 is final.
+A peer that heard of a revocation, and died before it had the proof, no longer counts by itself.
 
-**Tests.** `test_rows_and_tokens_since_a_restore_outlast_an_odd_peer_that_starts_late` in `recovery/test_recover_after_a_restore.py`. `test_a_token_stays_revoked_after_a_restore` in that file is expected to fail.
+**What is left.** A restore after which no directory has its `revocations/` undoes the revocations since the backup.
+
+No fix can exist within the interface. Take two histories from one backup, in one of which a token is revoked. `dir` holds all that a peer stores, so once every directory has gone back, all peers have the same bytes in both.
+In the history without the revocation the cluster must answer as the backup did, so it takes the token in both. Only the operator can carry the news across, and keeping that directory is how.
+
+**Meanwhile.** Keep `revocations/`, and check `shardcount token list` after a restore.
+
+**Tests.** `recovery/test_proofs_of_revocations.py`, `golden/test_revocations_before_finalize.py`, and one each in `recovery/test_restore_command.py` and `recovery/test_recover_after_a_restore.py`.
+`test_a_token_stays_revoked_after_a_restore` in the last file is expected to fail.

@@ -65,6 +65,22 @@ def lose_receipts(cluster: Cluster, peers: Iterable[int], directories: Iterable[
             shutil.rmtree(Path(cluster.peers[peer]["dir"], directory), ignore_errors=True)
 
 
+def forget_revocations(cluster: Cluster, peers: Iterable[int]) -> None:
+    """Their disks lose all that tells of revoked tokens, but for `catalog/`."""
+    for peer in peers:
+        for file in files(cluster, peer, "recovery/*tokens") + files(cluster, peer, "revocations/*"):
+            file.unlink()
+
+
+def await_proofs(cluster: Cluster, peers: Iterable[int], count: int = 1) -> None:
+    """A revocation is answered without a peer that has stalled."""
+    for peer in peers:
+        def has_them(peer: int = peer) -> bool:
+            return sum(not file.suffix for file in files(cluster, peer, "revocations/*")) >= count
+
+        eventually(has_them, f"p{peer} to have the proofs of revocations")
+
+
 def forget(cluster: Cluster, shelf: Path, work: Callable[[], object], mindful: Collection[int] = ()) -> None:
     """Leaves all peers off. Only the logs of the `mindful` have `work`, and the power cut took every note of it that no client waited for."""
     everyone = cluster.healthy()

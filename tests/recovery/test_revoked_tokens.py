@@ -1,10 +1,9 @@
 """A revocation that only another peer remembers outlasts `recover`, and takes no other token along."""
 import json
-from pathlib import Path
 
-from cluster import PATIENCE, eventually, refused
+from cluster import eventually, refused
 from installation import within
-from recovery.lost_end import PATIENT, LostEnd, files
+from recovery.lost_end import PATIENT, LostEnd, await_proofs, files, forget_revocations
 
 
 def test_only_the_revoked_token_is_lost_with_the_end_of_the_log(start_cluster):
@@ -28,10 +27,10 @@ def test_a_peer_that_starts_after_the_recovery_repeats_a_revocation(start_cluste
     cluster.request("/v1/tokens/revoke", json.dumps({"name": "leaver"}))
     cluster.request("/v1/tokens", json.dumps({"name": "later", "role": "read"}))
     eventually(lambda: any(b"later" in file.read_bytes() for file in files(cluster, end.others[0], "catalog/tokens")), "the list to be saved")
+    await_proofs(cluster, end.others)
     cluster.kill(*end.others)
     end.stop(blackout=False)
-    for copy in [copy for voter in end.voters for copy in files(cluster, voter, "recovery/*tokens")]:
-        copy.unlink()
+    forget_revocations(cluster, end.voters)
 
     end.resume()
     cluster.restart(*end.others)
@@ -45,16 +44,12 @@ def test_a_recovery_by_an_administrator_whom_one_peer_knows_to_be_revoked_is_ref
     end = LostEnd(cluster)
     cluster.request("/v1/tokens/revoke", json.dumps({"name": "leaver"}))
     assert refused(cluster.ask, "SELECT 1", token=token, peer=end.others[0]).code == "unauthorized"
+    await_proofs(cluster, end.others)
     end.stop(blackout=False)
-    for copy in [copy for voter in end.voters for copy in files(cluster, voter, "recovery/*tokens")]:
-        copy.unlink()
+    forget_revocations(cluster, end.voters)
     cluster.command = lambda *_: eventually(lambda: cluster.request("/v1/catalog/recover", "", peer=end.stopped[0], token=token), "a reply")
 
     assert refused(end.resume).code == "unauthorized"
-
-    # The same peer could be a stolen one that has made the revocation up.
-    Path(cluster.peers[end.stopped[0]]["dir"], f"disbelieve-p{end.others[0]}").touch()
-    assert within(PATIENCE, lambda: cluster.request("/v1/catalog/recover", "", peer=end.stopped[0], token=token))
 
 
 def test_the_administrator_who_took_over_in_the_lost_end_can_recover(start_cluster):

@@ -10,7 +10,9 @@ use host::Host;
 use layout::Snapshot;
 use layout::log::EntryId;
 use net::{Net, PeerId, timing};
-use records::{Access, CellId, Command, Outcome, Proposal, Receipt, TextListing, View, WantedTexts};
+use records::{
+    Access, AccessChange, Author, CellId, Command, Outcome, Proposal, Receipt, TextListing, View, WantedTexts,
+};
 use tokio::sync::watch;
 
 use crate::arbiters::Arbiters;
@@ -22,6 +24,7 @@ use crate::latest::{Reader, Way, Witnesses};
 use crate::machine::Seat;
 use crate::propose::Outbox;
 use crate::recovery::{RecoverError, Recovered, Recovery};
+use crate::revocations::{Revocations, Revoked};
 use crate::routes::Routes;
 use crate::steward::{Rooms, Steward, are_needlessly_crowded};
 use crate::tokens::TokenFile;
@@ -56,6 +59,7 @@ struct Parts {
     feed: Arc<Feed>,
     outbox: Arc<Outbox>,
     courier: Arc<Courier>,
+    revocations: Arc<Revocations>,
     departure: Arc<Departure>,
     recovery: Arc<Recovery>,
 }
@@ -93,7 +97,12 @@ impl Catalog {
             routes: routes.clone(),
             outbox: outbox.clone(),
         });
+        let revocations = Arc::new(
+            Revocations::open(link.clone(), views.clone(), feed.clone(), outbox.clone(), tokens.clone())
+                .await,
+        );
         let steward = Arc::new(Steward {
+            revocations: revocations.clone(),
             rooms: Rooms::serve(link.clone()),
             migrating: Default::default(),
             last_term_of_copy: config.last_term_of_copy,
@@ -130,6 +139,7 @@ impl Catalog {
             reader: reader.clone(),
             outbox: outbox.clone(),
             tokens: tokens.clone(),
+            revocations: revocations.clone(),
             gate: gate.clone(),
             note: Default::default(),
             note_wanted: Default::default(),
@@ -147,6 +157,7 @@ impl Catalog {
         routes.start();
         outbox.start(proposals);
         courier.start();
+        revocations.start();
         joiner.start();
         reader.start();
         link.spawn(tokens.clone().keep(link.net.is_being_restored()));
@@ -167,6 +178,7 @@ impl Catalog {
             feed,
             outbox,
             courier,
+            revocations,
             departure,
             recovery,
         })))
@@ -278,6 +290,26 @@ impl Catalog {
     /// The tokens by this peer's view or, until it has one, by its disk. `None` if that is empty.
     pub fn tokens(&self) -> Option<Access> {
         self.0.tokens.latest().map(|tokens| tokens.access)
+    }
+
+    /// Whether this peer can prove that `token`, which `access` still has, was revoked. Never the last administrator's.
+    pub fn knows_revoked(&self, access: &Access, token: Author) -> bool {
+        self.0.revocations.due_repetition(access, token).is_some()
+    }
+
+    /// Whether this peer, as the leader, may take a revocation from a peer that shows no token.
+    pub fn may_repeat_revocation(&self, view: &View, change: &AccessChange) -> bool {
+        self.0.revocations.may_repeat(view, change)
+    }
+
+    /// Call this before revoking a token that this peer's view has.
+    pub async fn call_witnesses(&self) -> Result<(), CatalogError> {
+        Box::pin(self.0.revocations.call_witnesses()).await
+    }
+
+    /// Returns once a revocation that this peer's view has would outlast a `recover`.
+    pub async fn make_lasting(&self, revoked: Revoked) -> Result<(), CatalogError> {
+        Box::pin(self.0.revocations.make_lasting(revoked)).await
     }
 
     /// Call this before deleting a stripe that the view lacks, so that a `recover` which brings the stripe back hears why.
@@ -489,7 +521,7 @@ impl Catalog {
     /// The operator's word that the voters who do not answer are gone for good. The catalog restarts on this
     /// peer from the best log among those who do. Commits that only the others had are lost, and those peers
     /// must not come back with their disks.
-    pub async fn recover(&self, operator: records::Author) -> Result<Recovered, RecoverError> {
+    pub async fn recover(&self, operator: Author) -> Result<Recovered, RecoverError> {
         self.0.recovery.recover(operator).await
     }
 }

@@ -8,6 +8,7 @@
 //! - `arbiters` decide between the voters and a `recover` that would give them up.
 //! - `latest` reads the snapshot, `feed` carries changes to the views, and `propose` carries commands to the leader.
 //! - `warrant` carries an administrator's commands there, and has the leader check who may propose what.
+//! - `revocations` keeps proof of each revocation, and repeats those that the log has lost.
 //! - `steward` is the leader's work, `join` is a newcomer's, and `departure` that of a peer that is told to stop.
 //! - `recovery` goes on from the best log that is left.
 //! - `texts` reads the texts in the trash from a voter.
@@ -28,6 +29,7 @@ mod latest;
 mod machine;
 mod propose;
 mod recovery;
+mod revocations;
 mod routes;
 mod shared_reads;
 mod steward;
@@ -59,5 +61,6 @@ pub use records::{Cohort, Run, State, StripeRef, Tally, UpgradeStep};
 pub use records::{EndedText, MOST_TEXT_BYTES, Text, TextListing, WantedTexts};
 pub use records::{Find, Finds, Found, Remainder};
 pub use recovery::{RecoverError, Recovered};
+pub use revocations::Revoked;
 pub use stored_copy::StoredCopy;
 pub use warrant::{Guard, Warrant};

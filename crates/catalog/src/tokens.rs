@@ -24,7 +24,7 @@ const COPY: Kind<Tokens> = Kind { name: "recovery/tokens", ..FILE };
 
 /// The tokens that this peer has seen revoked, oldest first. No list tells those from tokens that were granted after it.
 const REVOKED: Kind<Vec<Author>> = Kind::first("recovery/revoked-tokens", 23);
-const MOST_REVOKED: usize = 4096;
+pub(crate) const MOST_REVOKED: usize = 4096;
 
 /// The tokens as of one snapshot.
 #[derive(Clone, Serialize, Deserialize)]
@@ -39,7 +39,8 @@ pub(crate) struct TokenFile {
     /// What the disk had at the start.
     saved: Option<Tokens>,
     copy: Option<Tokens>,
-    pub revoked: Mutex<Vec<Author>>,
+    /// The list that was last looked at, and the tokens that have left it or earlier ones.
+    seen: Mutex<(Option<Tokens>, Vec<Author>)>,
     /// Whether the disk has had the list of some view.
     pub is_followed: watch::Sender<bool>,
 }
@@ -49,15 +50,9 @@ impl TokenFile {
         let disk = host.disk().clone();
         let read = move || ([FILE, COPY].map(|file| files::read(&*disk, file)), files::read(&*disk, REVOKED));
         let ([saved, copy], revoked) = host.blocking(read).await;
-        let revoked = revoked?.pop().unwrap_or_default().into();
-        Ok(TokenFile {
-            host,
-            views,
-            saved: saved?.pop(),
-            copy: copy?.pop(),
-            revoked,
-            is_followed: Default::default(),
-        })
+        let (saved, copy) = (saved?.pop(), copy?.pop());
+        let seen = (saved.clone().or(copy.clone()), revoked?.pop().unwrap_or_default()).into();
+        Ok(TokenFile { host, views, saved, copy, seen, is_followed: Default::default() })
     }
 
     /// The latest list that this peer has anywhere.
@@ -77,11 +72,21 @@ impl TokenFile {
         }
     }
 
-    fn note_revoked(&self, before: &Access, now: &Access) {
-        let mut revoked = self.revoked.lock();
-        revoked.extend(before.authors().filter(|&token| now.role_of(token).is_none()));
-        let excess = revoked.len().saturating_sub(MOST_REVOKED);
-        revoked.drain(..excess);
+    /// The tokens that this peer has seen revoked, up to its present view.
+    pub fn revoked(&self) -> Vec<Author> {
+        let (before, revoked) = &mut *self.seen.lock();
+        let view = self.views.view();
+        let (snapshot, access) = (view.snapshot(), view.access());
+        if snapshot.0 > 0
+            && let Some(before) = before.replace(Tokens { snapshot, access: access.clone() })
+            && before.snapshot < snapshot
+            && !view.has_lost(before.snapshot)
+            && !before.access.has_tokens_of(access)
+        {
+            revoked.extend(before.access.authors().filter(|&token| access.role_of(token).is_none()));
+            revoked.drain(..revoked.len().saturating_sub(MOST_REVOKED));
+        }
+        revoked.clone()
     }
 
     /// If this peer `is_being_restored`, a list that is ahead of the first view is of the abandoned history, whatever tokens it has.
@@ -95,7 +100,6 @@ impl TokenFile {
         let mut saved = self.saved.clone().filter(|_| is_sound).map(|it| it.access);
         self.is_followed.send_replace(saved.as_ref().is_some_and(|it| it.has_tokens_of(first.access())));
         drop(first);
-        let mut before = self.saved.clone().or(self.copy.clone());
         loop {
             let changed = views.wait_for(|view| {
                 view.snapshot().0 > 0 && !saved.as_ref().is_some_and(|it| it.has_tokens_of(view.access()))
@@ -105,11 +109,7 @@ impl TokenFile {
             access.take_tokens_of(view.access());
             saved = Some(access.clone());
             let (disk, tokens) = (self.host.disk().clone(), Tokens { snapshot: view.snapshot(), access });
-            let earlier = before
-                .replace(tokens.clone())
-                .filter(|it| it.snapshot < view.snapshot() && !view.has_lost(it.snapshot));
-            earlier.into_iter().for_each(|earlier| self.note_revoked(&earlier.access, view.access()));
-            let revoked = Some(self.revoked.lock().clone()).filter(|it| !it.is_empty());
+            let revoked = Some(self.revoked()).filter(|it| !it.is_empty());
             let write = move || {
                 let noted = revoked.iter().try_for_each(|it| files::replace(&*disk, REVOKED, [it]).map(drop));
                 [COPY, FILE]

@@ -17,7 +17,9 @@ use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::kx_group;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
+use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::sign::SigningKey;
 use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
@@ -124,13 +126,20 @@ struct Timeless;
 
 impl TimeProvider for Timeless {
     fn current_time(&self) -> Option<UnixTime> {
-        Some(UnixTime::since_unix_epoch(Duration::from_secs(946_684_800)))
+        Some(timeless_now())
     }
+}
+
+pub(crate) fn timeless_now() -> UnixTime {
+    UnixTime::since_unix_epoch(Duration::from_secs(946_684_800))
 }
 
 pub struct Tls {
     pub connector: TlsConnector,
     pub acceptor: TlsAcceptor,
+    pub(crate) certificate: CertificateDer<'static>,
+    pub(crate) key: Arc<dyn SigningKey>,
+    pub(crate) verifier: Arc<dyn ClientCertVerifier>,
 }
 
 impl Tls {
@@ -150,13 +159,19 @@ impl Tls {
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
         client.resumption = Resumption::disabled();
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
         let mut server = ServerConfig::builder_with_details(provider.clone(), Arc::new(Timeless))
             .with_protocol_versions(&versions)?
-            .with_client_cert_verifier(
-                WebPkiClientVerifier::builder_with_provider(roots.into(), provider).build()?,
-            )
-            .with_single_cert(vec![certificate], key)?;
+            .with_client_cert_verifier(verifier.clone())
+            .with_single_cert(vec![certificate.clone()], key.clone_key())?;
         server.send_tls13_tickets = 0;
-        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
+        let (connector, acceptor) = (Arc::new(client).into(), Arc::new(server).into());
+        Ok(Self {
+            connector,
+            acceptor,
+            certificate,
+            key: provider.key_provider.load_private_key(key)?,
+            verifier,
+        })
     }
 }

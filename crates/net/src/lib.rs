@@ -23,6 +23,7 @@ mod outbox;
 mod payload;
 mod reach;
 mod read_ahead;
+mod signatures;
 mod ticks;
 mod twin;
 mod versions;
@@ -47,6 +48,7 @@ pub use health::Health;
 use identity::{Authority, Credentials};
 pub use incarnation::{Incarnation, Outsider, Restored};
 pub use ledger::Ledger;
+pub use signatures::Signature;
 pub use twin::{Founded, TellAddress};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -13,14 +13,14 @@ use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
 use catalog::{
-    Access, AccessChange, Author, Command, Fingerprint, Invitation, Outcome, Refusal, Role, Verifier, View,
-    Warrant,
+    Access, AccessChange, Author, Command, Fingerprint, Invitation, Outcome, Refusal, Revoked, Role,
+    Verifier, View, Warrant,
 };
 use host::{Disk, Host, Priority};
 use layout::Snapshot;
 use net::PeerId;
 use ring::digest::{SHA256, digest};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::scram::Secret;
 use crate::{Error, Peer, scram};
@@ -29,7 +29,6 @@ const TOKEN_PREFIX: &str = "sc_";
 const MAX_NAME_BYTES: usize = 64;
 /// How long an unknown secret may wait for a view that knows it.
 const CATCH_UP: Duration = Duration::from_secs(3);
-const REVOKE_AGAIN: Duration = Duration::from_secs(1);
 /// How long a witness may be silent before another is asked.
 const WITNESS_GRACE: Duration = Duration::from_millis(250);
 /// So many peers that start together make the seeds slower by that much again.
@@ -157,8 +156,12 @@ impl Peer {
     }
 
     fn permit_by(&self, access: &Access, token: Fingerprint, secret: Secret) -> Result<Permit, Error> {
-        let role = access.role(token, self.0.config.root_token);
-        Ok(Permit { token, role: role.ok_or(Error::Unauthorized)?, secret })
+        Ok(Permit { token, role: self.role_in(access, token).ok_or(Error::Unauthorized)?, secret })
+    }
+
+    pub(crate) fn role_in(&self, access: &Access, token: Fingerprint) -> Option<Role> {
+        let root = self.0.config.root_token;
+        access.role(token, root).filter(|_| !self.0.catalog.knows_revoked(access, Author::of(token, root)))
     }
 
     /// Succeeds for one who is an administrator in a view that has every revocation answered so far.
@@ -214,7 +217,14 @@ impl Peer {
     }
 
     pub async fn revoke_token(&self, permit: Permit, name: String) -> Result<(), Error> {
-        self.change_access(permit, AccessChange::RevokeToken { name }).await
+        let (asked, catalog) = (self.begin_change(permit).await?, &self.0.catalog);
+        let token = catalog.view().access().author_named(&name);
+        catalog.call_witnesses().await?;
+        self.change_access_as(asked, AccessChange::RevokeToken { name }).await?;
+        if let Some(token) = token {
+            catalog.make_lasting(Revoked::Token(token)).await?;
+        }
+        Ok(())
     }
 
     /// Every peer hangs up on it for good, and its fragments are rebuilt elsewhere as if it had died.
@@ -235,8 +245,8 @@ impl Peer {
         self.change_access(permit, AccessChange::RevokePeer(peer)).await?;
         let view = self.0.catalog.view();
         let others = Vec::from_iter(view.peers().map(|it| it.id).filter(|&it| !view.access().is_revoked(it)));
-        self.0.net.until_all_refuse(peer, &others).await;
-        Ok(())
+        let lasting = self.0.catalog.make_lasting(Revoked::Peer(peer, self.0.net.incarnation()));
+        Ok(tokio::join!(biased; lasting, self.0.net.until_all_refuse(peer, &others)).0?)
     }
 
     /// Keeps `sealed` for the first who shows the ticket with this fingerprint within `lifetime`.
@@ -277,7 +287,10 @@ impl Peer {
     }
 
     async fn change_access(&self, permit: Permit, change: AccessChange) -> Result<(), Error> {
-        let asked = self.begin_change(permit).await?;
+        self.change_access_as(self.begin_change(permit).await?, change).await
+    }
+
+    async fn change_access_as(&self, asked: Asked, change: AccessChange) -> Result<(), Error> {
         match self.change(asked, Command::Access(change)).await? {
             (_, Outcome::Refused(Refusal::Outdated)) => {
                 Err(Error::BadRequest("there is no such token".into()))
@@ -314,25 +327,13 @@ impl Peer {
     }
 
     /// Notes revoked peers on disk, so that a restart opens no door before the view is back. `known` is what the disk has.
-    ///
-    /// A revocation is for good, so this peer tells the catalog again of any that `recover` has given up, for as
-    /// long as the leader takes its word.
     pub(crate) async fn keep_revocations(self, mut known: BTreeSet<PeerId>) {
         let mut views = self.0.catalog.watch();
         loop {
-            let forgotten = |view: &View| {
-                let forgotten = known.iter().filter(|&&peer| !view.access().is_revoked(peer));
-                Vec::from_iter(forgotten.filter(|_| view.phase().follows_recover()).copied())
-            };
             let is_news = |view: &View| view.access().revoked().any(|peer| !known.contains(&peer));
-            let differs = views.wait_for(|view| is_news(view) || !forgotten(view).is_empty());
-            let Ok(view) = differs.await.map(|view| view.clone()) else { return };
-            if !is_news(&view) {
-                let again = forgotten(&view).into_iter().map(AccessChange::RevokePeer).map(Command::Access);
-                self.propose_all(again.collect()).await;
-                sleep(REVOKE_AGAIN).await;
-                continue;
-            }
+            let Ok(view) = views.wait_for(|view| is_news(view)).await.map(|view| view.clone()) else {
+                return;
+            };
             known.extend(view.access().revoked());
             let (disk, revoked) = (self.0.host.disk().clone(), Vec::from_iter(known.iter().copied()));
             if let Err(error) = self.0.host.blocking(move || write_revoked(&*disk, &revoked)).await {

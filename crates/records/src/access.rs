@@ -131,6 +131,10 @@ impl Access {
         }
     }
 
+    pub fn author_named(&self, name: &str) -> Option<Author> {
+        self.authors().zip(self.tokens()).find(|(_, (other, _))| *other == name).map(|(author, _)| author)
+    }
+
     fn token_from(&self, start: [u8; 8]) -> Option<&(String, Role, Verifier)> {
         let least = Fingerprint(std::array::from_fn(|byte| start.get(byte).copied().unwrap_or(0)));
         self.tokens.get_next(&least).filter(|(token, _)| token.0.starts_with(&start)).map(|(_, it)| it)
@@ -160,7 +164,7 @@ impl Access {
         (self.tokens, self.root_revoked) = (other.tokens.clone(), other.root_revoked);
     }
 
-    /// One for each valid token.
+    /// One for each of [`Self::tokens`], in that order.
     pub fn authors(&self) -> impl Iterator<Item = Author> {
         let root = (!self.root_revoked).then_some(Author::Root);
         root.into_iter().chain(self.tokens.keys().copied().map(Author::granted))

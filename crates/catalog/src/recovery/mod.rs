@@ -31,6 +31,7 @@ use crate::gate::GateFile;
 use crate::latest::Reader;
 use crate::machine::Seat;
 use crate::propose::Outbox;
+use crate::revocations::Revocations;
 use crate::routes::Routes;
 use crate::tokens::TokenFile;
 use crate::views::Views;
@@ -45,6 +46,7 @@ pub(crate) struct Recovery {
     pub reader: Arc<Reader>,
     pub outbox: Arc<Outbox>,
     pub tokens: Arc<TokenFile>,
+    pub revocations: Arc<Revocations>,
     pub gate: Arc<GateFile>,
     /// As it is on this peer's disk.
     pub note: watch::Sender<note::Note>,
@@ -66,7 +68,6 @@ impl Recovery {
         self.link.serve(self, Recovery::tell_dropped_lookups);
         self.link.serve(self, Recovery::tell_floor);
         self.link.serve(self, Recovery::tell_revoked);
-        self.link.spawn(self.clone().repeat_revocations());
     }
 
     /// What of the peers' notes is of the present history. See [`consensus::believed`].

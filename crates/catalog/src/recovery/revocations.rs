@@ -1,23 +1,19 @@
-//! A lost entry may have revoked a token. Every peer keeps the list of tokens, so a recovery asks for their lists.
+//! A lost entry may have revoked a token, so a recovery asks the peers for their proofs (see `crate::revocations`).
 //!
-//! Another peer's list only takes tokens away. That peer may be stolen, and must not make itself an administrator.
-//! It can shut the operator out, who then has it passed over by a file on the recovering peer's disk. No token can do that.
-//!
-//! A peer that was off meanwhile repeats the revocations that it knows of, for as long as the leader takes its word.
+//! If the kept log's floor is below 5 there may be none, so it asks for their lists of tokens. Another peer's list only takes tokens
+//! away. That peer may be stolen, and must not make itself an administrator. It can shut the operator out, who then has it passed
+//! over by a file on the recovering peer's disk. No token can do that.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
 
-use consensus::Backoff;
 use layout::Snapshot;
-use net::{PeerId, Request, timing};
-use records::{Access, AccessChange, Author, Command, Proposal, Role, State, View};
+use net::{PeerId, Request};
+use records::{Access, Author, Role, State};
 use serde::{Deserialize, Serialize};
 
 use super::{RecoverError, Recovery};
 
-const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 const MOST_NAMED: usize = 16;
 
 /// Asks which of the tokens that were valid at a snapshot are missing from a later list.
@@ -33,28 +29,6 @@ impl Request for TellRevoked {
 }
 
 impl Recovery {
-    pub async fn repeat_revocations(self: Arc<Self>) {
-        let (mut views, mut pause) = (self.views.watch(), Backoff::up_to(LONGEST_PAUSE));
-        let undone = |view: &View| {
-            let (access, revoked) = (view.access(), self.tokens.revoked.lock());
-            let names = revoked.iter().filter_map(|&token| access.name_of_author(token));
-            let changes = names.map(|name| AccessChange::RevokeToken { name: name.into() });
-            Vec::from_iter(changes.filter(|change| access.check(change).is_ok()))
-        };
-        let is_due = |view: &Arc<View>| view.phase().follows_recover() && !undone(view).is_empty();
-        while let Ok((born, changes)) =
-            views.wait_for(is_due).await.map(|view| (view.snapshot(), undone(&view)))
-        {
-            for change in changes {
-                let proposal = Proposal::new(self.link.host.random(), born, Command::Access(change));
-                if let Ok(verdict) = self.outbox.send(proposal) {
-                    _ = self.link.within(timing::DECISION, verdict).await;
-                }
-            }
-            tokio::time::sleep(pause.next_pause()).await;
-        }
-    }
-
     pub async fn tell_revoked(self: Arc<Self>, _: PeerId, asked: TellRevoked) -> Option<Vec<Author>> {
         let later = self.tokens.for_recovery().filter(|own| own.snapshot > asked.valid_at);
         let is_revoked = |&token: &_| later.as_ref().is_some_and(|it| it.access.role_of(token).is_none());
@@ -100,7 +74,11 @@ impl Recovery {
             access.take_tokens_of(&own.access);
             valid_at = own.snapshot;
         }
-        access.revoke_all(&self.revoked_since(valid_at, &access, peers).await);
+        let revoked = match state.common.gate.floor >= format::V5 {
+            true => self.revocations.among(&access, self.and_connected(peers).collect(), usize::MAX).await,
+            false => self.revoked_since(valid_at, &access, peers).await,
+        };
+        access.revoke_all(&revoked);
         let has_administrator = access.tokens().any(|(_, role)| role == Role::Admin);
         has_administrator.then_some(access).ok_or(RecoverError::NoAdministrator)
     }

@@ -13,6 +13,7 @@ use records::{Command, Proposal};
 
 use super::Steward;
 use crate::machine::Voter;
+use crate::revocations::WITNESSES;
 
 impl Steward {
     /// The place in the log that a leap must still follow, if one is due.
@@ -34,7 +35,9 @@ impl Steward {
         // The log's tail may have the leap, and the cluster may be about to be upgraded one by one.
         if !self.leads_and_has_applied_all(voter).await {
             return false;
-        } else if self.end_of_restored_log(voter).is_none() {
+        }
+        let revocations = self.revocations_since_the_backup(voter).await;
+        if self.end_of_restored_log(voter).is_none() {
             return true;
         }
         let (number, chance) = (self.link.net.incarnation().0, self.link.host.random());
@@ -42,8 +45,17 @@ impl Steward {
         // An older program may have declared the restore, and may have been started on some of the disks.
         self.link.net.keep_out_older_programs();
         let leap = Command::LeapPastInto { to, number, old_end, since_1970: self.since_1970(), chance };
-        voter.write(&[Proposal::new(0, old_end, leap)]).await.is_some()
-            && self.end_of_restored_log(voter).is_none()
+        let entry = [vec![Proposal::new(0, old_end, leap)], revocations].concat();
+        voter.write(&entry).await.is_some() && self.end_of_restored_log(voter).is_none()
+    }
+
+    /// Those that the voters can prove. They come with the leap, so that no request is served without them.
+    async fn revocations_since_the_backup(&self, voter: &Voter) -> Vec<Proposal> {
+        let (born, access) = voter.replica.read(|state| (state.snapshot, state.common.access.clone()));
+        let voters = self.link.voters_by_health().into_iter().collect();
+        let revoked = self.revocations.among(&access, voters, WITNESSES).await;
+        let changes = revoked.into_iter().filter_map(|token| self.revocations.due_repetition(&access, token));
+        changes.map(|change| Proposal::new(self.link.host.random(), born, Command::Access(change))).collect()
     }
 
     fn since_1970(&self) -> Duration {

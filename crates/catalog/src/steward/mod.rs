@@ -22,6 +22,7 @@ pub(crate) use self::room::Rooms;
 use crate::arbiters::Arbiters;
 use crate::machine::{Replicated, Voter};
 use crate::propose::Outbox;
+use crate::revocations::Revocations;
 use crate::routes::Routes;
 
 /// The owner of the catalog's log.
@@ -30,6 +31,7 @@ pub(crate) struct Steward {
     pub routes: Arc<Routes>,
     pub arbiters: Arc<Arbiters>,
     pub outbox: Arc<Outbox>,
+    pub revocations: Arc<Revocations>,
     pub rooms: Arc<Rooms>,
     /// Held by the one who migrates for all who wait for that.
     pub migrating: tokio::sync::Mutex<()>,

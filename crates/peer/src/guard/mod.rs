@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::future::ready;
 use std::time::{Duration, UNIX_EPOCH};
 
-use catalog::{AccessChange, CellId, Command, Guard, Role, State, Warrant, due_horizon};
+use catalog::{CellId, Command, Guard, Role, State, Warrant, due_horizon};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -102,7 +102,7 @@ impl Guard for Leader {
     fn is_administrator(&self, state: &State, warrant: Warrant) -> bool {
         let (access, stored_key) = (&state.common.access, scram::stored_key(warrant));
         let token = self.peer.verifiers(access).find(|(_, verifier)| verifier.stored_key == stored_key);
-        token.and_then(|(token, _)| access.role(token, self.peer.0.config.root_token)) == Some(Role::Admin)
+        token.and_then(|(token, _)| self.peer.role_in(access, token)) == Some(Role::Admin)
     }
 
     fn has_grounds<'a>(&'a self, state: &'a State, command: &'a mut Command) -> BoxFuture<'a, bool> {
@@ -143,10 +143,7 @@ impl Leader {
                 companion::creation(&view, name).map(|creation| *command = creation).is_some()
             }
             Command::Purge { what, .. } => self.purger.is_due(&view, what),
-            // Any peer may be the only one to remember a revocation that was given up.
-            Command::Access(AccessChange::RevokePeer(_) | AccessChange::RevokeToken { .. }) => {
-                view.phase().follows_recover()
-            }
+            Command::Access(ref change) => self.peer.0.catalog.may_repeat_revocation(&view, change),
             _ => false,
         }
     }

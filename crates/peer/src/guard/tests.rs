@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use catalog::{Invitation, Outcome, Purged, Refusal, Tick, UpgradeStep};
+use catalog::{AccessChange, Invitation, Outcome, Purged, Refusal, Tick, UpgradeStep};
 use format::Version;
 use layout::{Family, Schema, TableId, Type};
 
