@@ -11,7 +11,7 @@
 //! - `revocations` keeps proof of each revocation, and repeats those that the log has lost.
 //! - `steward` is the leader's work, `join` is a newcomer's, and `departure` that of a peer that is told to stop.
 //! - `recovery` goes on from the best log that is left.
-//! - `texts` reads the texts in the trash from a voter.
+//! - `texts` reads the texts in the trash from a voter, and `hindsight` asks the voters what was the latest some time ago.
 //! - `stored_copy` reads the log of a stopped peer, for a restore.
 //! - `handle` puts them together.
 //!
@@ -24,6 +24,7 @@ mod error;
 mod feed;
 mod gate;
 mod handle;
+mod hindsight;
 mod join;
 mod latest;
 mod machine;
