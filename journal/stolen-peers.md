@@ -43,8 +43,32 @@ A request that revokes its own token may be delivered twice, and the second deli
 
 - Reports such as `Join`, `SetFull` and `Holds` name a peer, and the leader cannot tell who sent them, since feeders batch them. Checking at the first hop is no use, as a thief can pose as a feeder. They need signatures.
 - The catalog's own messages are not signed. Any peer is believed about a newer list of voters, a recovery's claim and a cell's changes. The list of voters spreads by hearsay on purpose, and many fixes rest on that, so a partial check there would have risked
-  the catalog's return after faults and stopped no thief. Closing it takes lists of voters that the previous voters sign, a claim that the administrator signs, and a signed feed.
+  the catalog's return after faults and stopped no thief. See the next section.
 - A commit does not prove that 14 members have its pieces.
+
+## What would keep a thief from the catalog
+
+The first design had three parts: lists of voters that the previous voters sign, a claim that the administrator signs, and a signed feed. **It is not whole,** and so it was not built.
+It keeps out a peer that has no vote, and the thief need not stay one. In 20 peers within one process, a peer without a vote proposed `SetStopping` for the other six without one and for one voter, and then for the other voters.
+The sound leader gave it a vote after 0.4 to 0.6 s, and the lead after 0.8 to 1.0 s, in three runs of three. Every list of voters on that way would have been rightly signed. The leader alone checks commands, so it is then an administrator.
+
+Signing those reports would only slow that down. Of 14 peers 13 vote, from 26 on each votes in turn, and any voter may stand for election. So a whole design must withstand a stolen **leader**:
+
+| the thief's way | what closes it | what stands in the way |
+| --- | --- | --- |
+| As leader, it writes an administrator's command | The command is signed, and each voter checks that as it applies the entry. A warrant will not do, since the leader learns it | No released token has a public key. One can be derived from the warrant, but it must be registered by a quorum that is shown the warrant, and a stolen voter among them can log in with that. Tokens would have to be made anew, and a PostgreSQL client's peer still gets the secret |
+| It writes `Expire`, `Purge` or `Tick` without grounds | Five peers sign the grounds | `apply` would check signatures, so they are in the log |
+| It sends voters unequal entries, or wins an election with a log that lacks commits | Signed votes and acknowledgements, and a second round. With 13 voters and quorums of 9, that spares one liar | openraft has no such thing. This replaces the protocol, and the liar uses up one of the four losses |
+| It gives a returning voter a false checkpoint | Five voters sign its digest | Voters take checkpoints at different entries, and a large one is a patch |
+| As a feeder or a voter, it gives a cell a false view | Five voters sign each cell's changes, and each whole view | Signatures and checks in every commit, and a digest of each view that is kept up with its changes |
+| It spreads a list of voters of its own | The chain of signed lists | A peer with an empty disk needs the whole chain. `seat::outlived` and `seat::abandoned` go back to earlier lists on purpose |
+| It claims a recovery | The administrator's signature | As in the first row |
+| It offers `recover` the best log, or a note of false deletions | Only entries with a quorum's signatures count | `recover` goes on from one log today, and from one peer's note. Each entry must carry its signatures, or that recovery is lost |
+
+Any one of these ways gives the thief all, so no part is worth its risk alone. What exists is the means: `net::signatures` lets a peer's word be passed on and checked after that peer is gone, and [revocations](proofs-of-revocations.md) use it.
+
+**The smallest whole design is another one:** the operator names the machines that are safe from theft, and the authority writes that into their certificates. Only those may vote, feed, claim or offer a log, which each receiver checks in the handshake that it already makes.
+That needs no signed message. But it is a new setting, it takes 13 such machines and three in each cell, and a cluster of switches alone gains nothing. It also costs each recovery whose only log or living peers are on switches, unless the operator issues one a new certificate.
 
 ## Certificates
 

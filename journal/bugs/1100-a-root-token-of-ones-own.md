@@ -12,8 +12,11 @@ A thief with a program of their own has all that the true peer had, so until the
 
 - *Adding rows* cannot be refused, since a listener on any peer appends with no token.
 - *Reading* cannot either. Repair and the building of rollups run with no token, and every peer takes queries, so it is shown readers' tokens.
-- *Taking the catalog over* could be closed, and was not. Voters would sign each list of voters and each cell's feed, and an administrator each claim. Checking only the claim stops nobody, since a list of voters spreads by hearsay.
-  No released token has a public key, and a peer with an empty disk would need the whole chain of lists. See [stolen-peers.md](../stolen-peers.md).
+- *Taking the catalog over* could be closed, and was not. The plan was that voters sign each list of voters and each cell's feed, and an administrator each claim. A trial showed that this would stop no thief:
+  with reports that any peer may make, one without a vote had the sound voters hand it the lead within about a second. A fix must withstand a stolen leader, or keep the vote from machines that can be stolen.
+  [stolen-peers.md](../stolen-peers.md#what-would-keep-a-thief-from-the-catalog) has both designs, and what stands in their way.
+
+One way is closed: after a `recover`, the thief can no longer revoke tokens and peers ([bug 3061](3061-revoked-tokens-come-back.md)).
 
 **Cost.** All peers' files must have the same `root_token`. A test that demanded that the edited peer take the token now demands only that it change nothing.
 

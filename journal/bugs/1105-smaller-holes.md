@@ -7,6 +7,7 @@
 **Fix.** The machines of `bench` meet under mutual TLS, with an authority that each derives from its token (`bench::crew::wire`). A meeting at an address listens only there.
 The sFlow parser reserved up to 100 MB on the word of a length. It now gets only the seven kinds of record that are used, with their lengths checked.
 A peer that lagged let a revoked token in, caught up for the status, and so showed it what had happened since. Status, the map and the cluster's metrics now check the token again before they are sent.
+Since version 5, `token revoke` hands [its proof](../proofs-of-revocations.md) to the arbiters before it answers, and a peer refuses a token by that whatever its view says.
 
 The others stay, for these reasons.
 

@@ -29,6 +29,9 @@ No rule keeps five such peers from the thief. Take a peer with an empty disk who
 there been no revocation. It must join those (bug 62), so it joins these. Signed views do not help, since the thief has the signed view from before. Certificates that expire would, but they need right clocks and an authority that is always
 there, and a cluster must come back without either. Only *n* can be chosen. Queries can go on with 7 voters, which leaves five besides a peer and its caller, and each further witness costs every peer a call. Four is what the promise of 4 losses needs.
 
+The commands' part has a fix that was not built. A command goes by most of the peers that answer, since a thief could call all others revoked. Since version 5 a revocation has [a proof](../proofs-of-revocations.md), so one informed peer would do,
+if `/v1/ping?revoked` gave it and the command checked it. A command that reaches no informed peer is in the place of the five.
+
 Nor can the witnesses' question be refused. After a blackout no peer has cleared any other, so one must answer first. It has the same disk and gets the same bytes whether or not the asker was revoked while it was down, and if not, it must answer or the cluster stays down.
 The answer is now only what `/v1/ping?revoked` tells anybody.
 
