@@ -179,8 +179,9 @@ impl Recovery {
         let since_1970 = self.link.host.wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
         state.leap_past_lost_end(since_1970, self.link.host.random());
         state.panels = Arc::new(panels.recovered_at(index));
-        // Logs rank by their terms, and that of a lost recovery may turn up again. So terms leap as far as the index.
-        let term = (vote.leader_id.term + GAP).max(index);
+        // Logs rank by their terms, and that of a lost recovery may turn up again. So terms leap as far as the index,
+        // from wherever the last restore has put them.
+        let term = (vote.leader_id.term + GAP).max(self.link.net.incarnation().first_term() + index);
         let kept_number = state.common.lost.number_of(kept);
         let trashed = state.common.trash.values().map(|it| &it.table);
         let tables = state.common.tables.values().chain(trashed).cloned().collect();
