@@ -22,9 +22,10 @@ So each final total with a start and a reason now has a [note](../totals-that-wr
 It only ever lowers a row's own count, so it does not matter which listeners had subtracted what. Two ends within a second by the exporter's own times are left alone, since they may be of two probes.
 
 That costs such rows about 90 bytes each, as measured for narrow totals, and the sweep now runs on their tables. A flow with several ends is fetched again whenever its hours change. Until the sweep comes, the sum is too high.
-Two ends with the very same times and totals are the bytes of two probes, and both count.
+A tester of this fix found that it took a rest for a fall once the earlier end had wrapped, and overruled a listener that had told two probes apart by their ports. Both are mended.
+Across listeners or restarts a port says nothing, since an exporter has another socket there. So two probes with one source id and the very same start then pass for one flow, or leave a sum too high if each has several ends there.
 
-**A selector that was never announced** passed for a filter, so a sequence of 1 in 10 and a lost 1 in 1,000 counted 1 in 10. RFC 5476 has every selector announced, so filters are now remembered, and such a sequence has no rate.
+**A selector that was never announced** passed for a filter, so a sequence of 1 in 10 and a lost 1 in 1,000 counted 1 in 10. RFC 5476 has every selector announced, so filters are now remembered, of packets and of flows, and such a sequence has no rate.
 
 Wraps were mended with [1709](1709-a-total-of-four-bytes-wraps.md).
 

@@ -9,6 +9,7 @@
 **Fix.** The activation of version 5 dates a second mark in each table that keeps reports, as the changeover does for version 4. A final total that may hide a wrap, and whose flow began before that, gets NULL counts and counts as `before_upgrade` (`wraps::unnoted`).
 
 The mark alone would also leave out flows whose reports all have notes. So a listener that meets such a flow asks its table once for the ports and times of the reports without notes, and spares the flows that have none.
+A tester of this fix found that a report without ports matched every flow, and that flows without a start matched for ever. Now no port is a value like any other, and a flow without a start is spared if a last record has followed the reports between its ports, before the upgrade or in this run of its listener.
 Adding the wraps from version 4's rows was rejected, since those do not say which flow they are of ([1931](1931-reports-that-a-listener-does-not-find.md)).
 
 **Cost.** One producer for each such table, and one query for each listener that meets such a flow. Flows of over 65,000 packets that run across the activation lose their counts, wrapped or not.

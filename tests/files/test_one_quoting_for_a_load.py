@@ -49,6 +49,15 @@ def test_no_load_is_resumed_with_a_quoting_that_changes_its_rows(load, batch_row
 
 
 @pytest.mark.parametrize("batch_rows", ["1", "100"])
+def test_nor_is_one_that_had_no_quoting(load, batch_rows):
+    start = "n\tmessage\tbytes\n1\tx\t\n2\t\t5\n"
+    assert load(start, "--batch-rows", batch_rows)
+    grown = start + "3\t\t5\n"
+    assert not load(grown, "--batch-rows", batch_rows, "--quoting", "backslash") and "nothing was added" in load.said
+    assert load(grown, "--batch-rows", batch_rows) and load.stored() == ["x", None, None]
+
+
+@pytest.mark.parametrize("batch_rows", ["1", "100"])
 @pytest.mark.parametrize(("said", "written", "value"), [("csv", '"a""b"', 'a"b'), ("none", '"up"', '"up"'), ("backslash", "a\\tb", "a\tb")])
 def test_the_quoting_that_a_load_asks_for_resumes_it(load, batch_rows, said, written, value):
     start = 'n\tmessage\n1\track 19"\n'

@@ -33,6 +33,22 @@ def test_ends_that_are_dealt_to_two_listeners(cluster):
     eventually(lambda: listener.rows(SUMS) == sums, f"the sums {sums}")
 
 
+def test_what_one_listener_has_settled_stands(cluster):
+    """Port 1 has wrapped before it falls idle, and two probes see parts of port 2. The others end at two listeners, and so wait for the sweep."""
+    wrapped = [narrow_report(n, n * GB, IDLE if n == 5 else ACTIVE, port) for port in (1, 3) for n in range(1, 6)]
+    with two_listeners(cluster) as (listener, send_to_other), listener.senders(["127.0.0.1"] * 2) as [probe, other_probe]:
+        for n, record in enumerate([*wrapped, narrow_report(9, 6 * GB, CLOSED), report(2, 1, 1000, IDLE)]):
+            probe(flows(10, record, sequence=n))
+        other_probe(flows(10, report(2, 2, 700, IDLE)))
+        await_rows(listener, 13)
+        send_to_other(flows(10, report(4, 1, 1000, IDLE), sequence=0))
+        probe(flows(10, report(4, 9, 1500, CLOSED), sequence=12))
+        send_to_other(flows(10, narrow_report(9, 6 * GB, CLOSED, 3), sequence=1))
+        await_rows(listener, 16)
+    sums = [[1, 6 * GB], [2, 1700], [3, 6 * GB], [4, 1500]]
+    eventually(lambda: listener.rows(SUMS) == sums, f"the sums {sums}")
+
+
 def test_wraps_are_added_though_a_field_replaces_the_start(cluster):
     fields = {"153": "started"}
     listener = Listener(cluster, "netflow", fields=fields)

@@ -10,7 +10,7 @@ from listening import PEER, Listener, heard, terminate
 START, TOTAL, REASON, EVENT, INITIATOR = (152, 8), (85, 8), (136, 1), (233, 1), (231, 8)
 FIRST, LAST, BOOTED, OBSERVED, FLAGS, SRC6, DST6, SEQUENCE = (22, 4), (21, 4), (160, 8), (323, 8), (6, 2), (27, 16), (28, 16), (301, 4)
 IDLE, ACTIVE, CLOSED = 1, 2, 3
-FILTER = {SELECTOR: 7, (304, 2): 5}
+FILTER = {SELECTOR: 7, (390, 2): 5}
 BY_PORT = "SELECT src_port, sum(bytes) FROM t GROUP BY 1 ORDER BY 1"
 
 
@@ -78,7 +78,7 @@ def test_a_rate_holds_beside_a_sequence_and_unused_fields_of_hashes(cluster):
 
 
 def test_a_sequence_has_no_rate_while_one_of_its_selectors_is_not_announced(cluster):
-    listener = Listener(cluster, "netflow", default_sampling={})
+    listener = Listener(cluster, "netflow")
     options = [{SELECTOR: 5, TAKEN: 1, SKIPPED: 9}, {SEQUENCE: 1, SELECTOR: 5, (302, 2): 6}]
     announced = message(10, 1, *(it for n, option in enumerate(options, 256) for it in (template(10, n, option, scopes=1), data(n, option))))
     listener.send(announced, flows(10, FLOW | {SEQUENCE: 1}, sequence=2))

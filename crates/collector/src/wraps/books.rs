@@ -23,6 +23,8 @@ pub const SLACK: i64 = 2 * ROUNDING_MICROS.cast_signed();
 pub const PAGE: usize = 5000;
 /// No query may hold up all later ones for ever.
 const PATIENCE: Duration = Duration::from_secs(600);
+/// In [`Books::unnoted`], for a flow that has none.
+pub const NO_PORT: i64 = -1;
 /// The column of [`Books::rows`] that sorts them.
 pub const PLACE: &str = "place()";
 /// A correction has its own values in these, and a last record's in all other columns.
@@ -146,19 +148,25 @@ impl<'a> Books<'a> {
         self.in_the_background().numbers([hour, "count(*)", &sum, &least], &rest).await
     }
 
-    /// For the reports of running flows that have no notes, the latest time of each pair of `ports`, with that pair. The latest
+    /// For the rows of these `kinds` that have no notes, the latest time of each pair of `ports`, with that pair. The latest
     /// come first, and what is not known is `None`.
-    pub async fn unnoted(&self, ports: [Option<&str>; 2]) -> Result<Vec<[Option<i64>; 3]>, Trouble> {
-        let schema = self.table.schema.arrow();
-        let is_number =
-            |name: &&str| schema.field_with_name(name).is_ok_and(|it| it.data_type().is_integer());
+    pub async fn unnoted(
+        &self,
+        kinds: &str,
+        ports: [Option<&str>; 2],
+    ) -> Result<Vec<[Option<i64>; 3]>, Trouble> {
+        let (schema, arrow) = (&self.table.schema, self.table.schema.arrow());
+        let is_number = |name: &&str| {
+            schema.find(name).is_some_and(|id| !schema.column(id).added)
+                && arrow.field_with_name(name).is_ok_and(|it| it.data_type().is_integer())
+        };
         let (ports, unknown) = (ports.map(|name| name.filter(is_number)), "CAST(NULL AS BIGINT)");
         let by = Vec::from_iter(ports.into_iter().flatten().chain(["reported_as"])).join(", ");
-        let rest = format!(
-            "{NOTE} IS NULL AND reported_as IN ('total', 'update') GROUP BY {by} ORDER BY 1 DESC LIMIT {PAGE}"
-        );
-        let [source, destination] = ports.map(|name| name.unwrap_or(unknown));
-        self.numbers([if self.has_time { "max(ts)" } else { unknown }, source, destination], &rest).await
+        let rest =
+            format!("{NOTE} IS NULL AND reported_as IN ({kinds}) GROUP BY {by} ORDER BY 1 DESC LIMIT {PAGE}");
+        let [source, destination] =
+            ports.map(|name| name.map_or(unknown.into(), |name| format!("coalesce({name}, {NO_PORT})")));
+        self.numbers([if self.has_time { "max(ts)" } else { unknown }, &source, &destination], &rest).await
     }
 
     /// A page of the keys of [giants](CHECKS), of all times.

@@ -123,6 +123,8 @@ pub struct Wraps {
     unsaved: Vec<Change>,
     /// Whether `unsaved` lacks changes.
     has_skipped: bool,
+    /// See [`End::listener`].
+    name: Option<u32>,
 }
 
 fn bytes_of(track: &Track) -> usize {
@@ -157,6 +159,9 @@ fn leave_out_narrow_totals(flow: &mut Flow, report: &Report) {
 impl Wraps {
     /// Corrects the counts of a flow that was sighted `now`. Returns how many running flows were forgotten to make room.
     pub fn correct(&mut self, flow: &mut Flow, now: i64, random: u64) -> usize {
+        if let Some(Sighting { turn: Turn::Ends(end), .. }) = flow.sighting.as_deref_mut() {
+            end.listener = *self.name.get_or_insert(random as u32);
+        }
         let is_whole = |it: &mut Box<Sighting>| it.end().is_none_or(|end| end.part == Part::Whole);
         let Some(mut sighting) = flow.sighting.take_if(is_whole) else { return 0 };
         if sighting.meaning != Meaning::Final {
@@ -299,6 +304,7 @@ impl Wraps {
     /// Puts what an earlier run saved beneath what this one has heard so far.
     fn restore(&mut self, changes: impl Iterator<Item = Change>, now: i64) {
         let live = std::mem::take(self);
+        self.name = live.name;
         for change in changes {
             match change {
                 Change::Heard { identity, report, is_update, check, at } => {

@@ -15,7 +15,8 @@ use super::report::Report;
 use crate::count::Meaning;
 
 /// With its key and the map's empty places.
-const PAUSE_BYTES: usize = 320;
+const PAUSE_BYTES: usize = 384;
+const MOST_PROBES: usize = 64;
 
 /// Of a last record that has a start, and says why its flow has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -26,6 +27,10 @@ pub struct End {
     pub both_ways: u16,
     pub has_fallen_idle: bool,
     pub part: Part,
+    /// Of its sender.
+    pub port: u16,
+    /// A random name of the run that heard it, which [`Wraps::correct`](super::Wraps::correct) fills in.
+    pub listener: u32,
 }
 
 /// What a row counts of its record's totals.
@@ -43,30 +48,60 @@ pub enum Part {
 #[derive(Clone, Copy)]
 struct Pause {
     last: Report,
-    both_ways: u16,
+    end: End,
+    /// As the record that last counted had them.
+    sent: [u64; 2],
     /// The totals that have counted so far, in each of so many `copies` of its records.
     counted: [i128; 2],
     copies: i128,
+    /// Whether it has been reported as running since.
+    has_run: bool,
     /// Whether a total has fallen since, so that it may have wrapped or begun anew.
     has_fallen: bool,
 }
 
 impl Pause {
-    fn exceeds(&self, totals: [i128; 2]) -> bool {
-        totals.iter().zip(self.counted).any(|(&now, then)| now < then)
+    /// A listener that has heard both ends from two ports has taken them for those of two probes.
+    fn may_precede(&self, last: &Report, end: End) -> bool {
+        let starts = self.last.start.zip(last.start);
+        starts.is_some_and(|(one, other)| one.abs_diff(other) < SLACK.cast_unsigned())
+            && (self.end.listener != end.listener || self.end.port == end.port)
+    }
+
+    /// A later end's `totals`, which its record had as `sent`, with the wraps of this one. `None` if they cannot be told.
+    fn grown_to(&self, totals: [i128; 2], sent: [u64; 2]) -> Option<[i128; 2]> {
+        let grown = |unit: usize| {
+            let (before, wraps) = (self.counted[unit], self.counted[unit] - i128::from(self.sent[unit]));
+            match totals[unit] == sent[unit].into() {
+                true => Some(totals[unit] + wraps.max(0)),
+                // Its own wraps may be the same ones, or further ones.
+                false => Some(totals[unit]).filter(|_| wraps <= 0 || !self.has_run),
+            }
+            .filter(|&now| now >= before && !self.has_fallen)
+        };
+        Some([grown(0)?, grown(1)?])
+    }
+
+    fn note_running(&mut self, report: &Report) {
+        let totals = report.as_sent().totals();
+        let falls = |unit: usize| totals[unit].is_some_and(|it| it.value < self.sent[unit]);
+        if self.last.is_clearly_before(report) {
+            (self.has_run, self.has_fallen) = (true, self.has_fallen || falls(0) || falls(1));
+        }
     }
 
     /// Otherwise the two may be of two probes that saw the same packets.
     fn is_followed_by(&self, last: &Report, end: End) -> bool {
         match self.last.is_timed && last.is_timed {
             true => self.last.is_clearly_before(last),
-            false => (self.last.values(), self.both_ways) != (last.values(), end.both_ways),
+            false => (self.last.values(), self.end.both_ways) != (last.values(), end.both_ways),
         }
     }
 }
 
+/// By the flow, its variant and its sender's port.
 #[derive(Default)]
-pub struct Repeats(BTreeMap<(u128, u32), Pause>);
+pub struct Repeats(BTreeMap<(u128, u32, u16), Pause>);
 
 impl Repeats {
     pub fn bytes(&self) -> usize {
@@ -81,11 +116,8 @@ impl Repeats {
                 let flow = (entry.flow(), end.variant);
                 ends.entry((flow, note.report.values(), end.both_ways)).or_default().push(at);
             } else if note.meaning == Meaning::Total {
-                for (_, pause) in self.0.range_mut((entry.flow(), 0)..=(entry.flow(), u32::MAX)) {
-                    let (totals, counted) = (note.report.totals(), pause.counted);
-                    let falls = |unit: usize| totals[unit].is_some_and(|it| counted[unit] > it.value.into());
-                    pause.has_fallen |= pause.last.is_clearly_before(&note.report) && (falls(0) || falls(1));
-                }
+                let pauses = self.0.range_mut((entry.flow(), 0, 0)..=(entry.flow(), u32::MAX, u16::MAX));
+                pauses.for_each(|(_, pause)| pause.note_running(&note.report));
             }
         }
         let wraps = BTreeMap::from_iter(wraps.iter().map(|it| (it.like, it.note)));
@@ -108,30 +140,39 @@ impl Repeats {
         let (whole, rest, copies) = (sum_of(of(Part::Whole)), sum_of(of(Part::Rest)), wholes + rests);
         let totals =
             [0, 1].map(|unit| (whole[unit] + rests * i128::from(last.values()[unit])) / copies.max(1));
-        let has_its_start = |it: &Pause| {
-            it.last
-                .start
-                .zip(last.start)
-                .is_some_and(|(one, other)| one.abs_diff(other) < SLACK.cast_unsigned())
+        let this = Pause {
+            last,
+            end,
+            sent: last.values(),
+            counted: totals,
+            copies,
+            has_run: false,
+            has_fallen: false,
         };
-        let this = Pause { last, both_ways: end.both_ways, counted: totals, copies, has_fallen: false };
-        let Some(earlier) = self.0.get(&flow).copied().filter(has_its_start) else {
-            self.0.extend(end.has_fallen_idle.then_some((flow, this)));
+        let (own, of_its_flow) =
+            ((flow.0, flow.1, end.port), (flow.0, flow.1, 0)..=(flow.0, flow.1, u16::MAX));
+        let earlier = self.0.range(of_its_flow).take(MOST_PROBES).filter(|it| it.1.may_precede(&last, end));
+        let earlier = earlier.max_by_key(|&(&key, it)| (key == own, it.last));
+        let Some((&key, &earlier)) = earlier else {
+            self.0.extend(end.has_fallen_idle.then_some((own, this)));
             return None;
         };
-        let is_unclear = earlier.has_fallen || earlier.exceeds(totals);
+        let grown = earlier.grown_to(totals, last.values());
         if !earlier.is_followed_by(&last, end) {
-            self.0.extend((!is_unclear).then_some((flow, this)));
+            self.0.extend(grown.map(|counted| (own, Pause { counted, ..this })));
             return None;
         }
-        self.0.insert(flow, if is_unclear { Pause { last, ..earlier } } else { this });
+        self.0.remove(&key);
+        self.0.insert(own, grown.map_or(Pause { last, end, ..earlier }, |counted| Pause { counted, ..this }));
         let wanted = [0, 1].map(|unit| {
-            let new = copies * totals[unit] - copies.min(earlier.copies) * earlier.counted[unit];
-            if is_unclear { 0 } else { new.min(whole[unit] + rest[unit]) }
+            let new = |totals: [i128; 2]| {
+                copies * totals[unit] - copies.min(earlier.copies) * earlier.counted[unit]
+            };
+            grown.map_or(0, new).min(whole[unit] + rest[unit])
         });
         let [adds, counts] = difference(sum_of(all.iter()), wanted, rate).filter(|it| it[0] != [0; 2])?;
         let correction = Some(Correction { number: 0, totals: wanted.map(|it| it as u64) });
         let note = Note { adds, correction, end: Some(End { part: Part::Repeated, ..end }), ..note };
-        Some(Owed { like, note, counts, is_withdrawal: is_unclear })
+        Some(Owed { like, note, counts, is_withdrawal: grown.is_none() })
     }
 }

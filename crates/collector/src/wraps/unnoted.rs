@@ -1,5 +1,6 @@
 //! Until version 5 is active, no report has a note. A flow that ran then may have wraps that nothing will add.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -7,25 +8,47 @@ use layout::{Table, TableId};
 use peer::{Changeover, Peer};
 use tokio::time::timeout;
 
-use super::books::{Books, PAGE, SLACK};
+use super::books::{Books, NO_PORT, PAGE, SLACK};
 use crate::additions::Additions;
 use crate::counters::{Counters, Loss};
-use crate::record::{Content, Flow, Record};
+use crate::record::{Content, Flow, Record, Time};
 
 /// A listener's queue fills meanwhile.
 const PATIENCE: Duration = Duration::from_secs(10);
-
 const PORTS: [&str; 2] = ["src_port", "dst_port"];
 
-/// A table's answer to [`Books::unnoted`], once a flow has needed that.
+/// A table's reports of running flows without notes, once a flow has needed those.
 #[derive(Default)]
-pub struct Unnoted(Option<(TableId, Vec<[Option<i64>; 3]>)>);
+pub struct Unnoted(Option<(TableId, Vec<Reports>)>);
 
-fn may_be_of(flow: &Flow, &[latest, source, destination]: &[Option<i64>; 3]) -> bool {
-    let fits = |port: Option<i64>, own: Option<u16>| port.is_none() || port == own.map(i64::from);
-    fits(source, flow.src_port)
-        && fits(destination, flow.dst_port)
-        && flow.started.zip(latest).is_none_or(|(start, latest)| start.micros() - SLACK <= latest)
+/// Those between two ports. What is not known is `None`.
+struct Reports {
+    ports: [Option<i64>; 2],
+    latest: Option<i64>,
+    /// Whether a last record has followed them. A flow without a start has only this to show that it is a later one.
+    have_ended: bool,
+}
+
+impl Reports {
+    async fn all_of(books: Books<'_>, ports: [Option<&str>; 2]) -> Option<Vec<Self>> {
+        let ask = async |kinds| timeout(PATIENCE, books.unnoted(kinds, ports)).await.ok()?.ok();
+        let (running, ends) = tokio::join!(ask("'total', 'update'"), ask("'final'"));
+        let ends = BTreeMap::from_iter(ends.into_iter().flatten().map(|[end, ports @ ..]| (ports, end)));
+        let of_ports = |(place, [latest, ports @ ..]): (usize, [Option<i64>; 3])| {
+            // The last of a full page stands for all earlier ones.
+            let ports = if place + 1 == PAGE { [None; 2] } else { ports };
+            let have_ended = latest.is_some() && ends.get(&ports).is_some_and(|&end| end >= latest);
+            Self { ports, latest, have_ended }
+        };
+        Some(running?.into_iter().enumerate().map(of_ports).collect())
+    }
+
+    fn may_be_of(&self, flow: &Flow) -> bool {
+        let own = [flow.src_port, flow.dst_port].map(|port| port.map_or(NO_PORT, i64::from));
+        let follows = |start: Time| self.latest.is_some_and(|latest| start.micros() - SLACK > latest);
+        self.ports.iter().zip(own).all(|(port, own)| port.is_none_or(|port| port == own))
+            && !flow.started.map_or(self.have_ended, follows)
+    }
 }
 
 fn is_open(flow: &Flow) -> bool {
@@ -53,20 +76,17 @@ impl Unnoted {
         }
         if self.0.as_ref().is_none_or(|it| it.0 != table.id) {
             let ports = PORTS.map(|name| additions.columns().all(|added| added != name).then_some(name));
-            let answer = timeout(PATIENCE, books.unnoted(ports)).await.ok().and_then(Result::ok);
-            self.0 = answer.map(|mut reports| {
-                // The last of a full page stands for all earlier ones.
-                reports.get_mut(PAGE - 1).into_iter().for_each(|[_, ports @ ..]| *ports = [None; 2]);
-                (table.id, reports)
-            });
+            self.0 = Reports::all_of(books, ports).await.map(|reports| (table.id, reports));
         }
         for Record { content, sender, .. } in batch {
             if let Content::Flow(flow) = content
                 && is_older(flow)
-                && self.0.as_ref().is_none_or(|(_, reports)| reports.iter().any(|it| may_be_of(flow, it)))
+                && self.0.as_ref().is_none_or(|(_, reports)| reports.iter().any(|it| it.may_be_of(flow)))
                 && flow.leave_out_final_totals()
             {
                 counters.lose_one(Loss::BeforeUpgrade, *sender);
+                let reports = self.0.iter_mut().flat_map(|it| &mut it.1);
+                reports.for_each(|it| it.have_ended |= it.may_be_of(flow));
             }
         }
     }

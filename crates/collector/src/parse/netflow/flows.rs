@@ -229,10 +229,17 @@ impl Reading<'_> {
             let Some(&sequels::Report { variant, both_ways, has_fallen_idle, .. }) = report else {
                 return sighting;
             };
-            Some(
-                sighting?
-                    .ending(End { variant, both_ways: both_ways as u16, has_fallen_idle, part }, earlier),
-            )
+            Some(sighting?.ending(
+                End {
+                    variant,
+                    both_ways: both_ways as u16,
+                    has_fallen_idle,
+                    part,
+                    port: self.arrival.sender.port(),
+                    listener: 0,
+                },
+                earlier,
+            ))
         };
         flow.sighting = match sequel {
             Sequel::GoesOn(counted) => {

@@ -335,7 +335,8 @@ impl Stream {
         let rates = Rates::of(self, others, context.now);
         for set in flows {
             for fields in &set.records {
-                self.value(fields, rates.of_flow(fields, set.template), message, context, rows);
+                let rate = rates.of_flow(fields, set.template, context.arrival.declared);
+                self.value(fields, rate, message, context, rows);
             }
         }
         sets.iter().map(|set| Some(set.as_ref().ok()?.records.len() as u32)).sum()
@@ -344,13 +345,12 @@ impl Stream {
     fn value(
         &self,
         fields: &Fields,
-        announced: Option<Rate>,
+        rate: Option<Rate>,
         message: &Message,
         context: &mut Context,
         rows: &mut Vec<Parsed>,
     ) {
         let (arrival, times) = (context.arrival, Times::of(fields, message, self.booted_ms));
-        let rate = arrival.declared.rate(announced);
         Reading { fields, arrival, domain: self.domain, times, rate, wanted: context.wanted }
             .rows(context.sequels, rows);
     }

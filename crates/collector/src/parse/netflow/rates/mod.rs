@@ -19,6 +19,7 @@ pub use self::sequences::Sequences;
 use super::fields::{Field, Fields};
 use super::stream::{Context, Stream};
 use super::{LIFETIME, MINUTE, Moment};
+use crate::config::Declared;
 use crate::rate::Rate;
 
 /// A rate has replaced another once it is announced so much later.
@@ -127,28 +128,27 @@ impl<'a> Rates<'a> {
         Self { candidates, sequences: near.into_iter().map(|it| it.1).collect(), is_incomplete }
     }
 
-    pub fn of_flow(&self, flow: &Fields, template: u16) -> Option<Rate> {
-        match forms::in_flow(flow) {
-            None | Some(Written::Zeros) => self.announced_for(flow, template),
-            Some(own) => own.rate(),
+    /// With what the operator has `declared`.
+    pub fn of_flow(&self, flow: &Fields, template: u16, declared: Declared) -> Option<Rate> {
+        if let Some(own) = forms::in_flow(flow).filter(|it| !matches!(it, Written::Zeros)) {
+            return declared.rate(own.rate());
         }
-    }
-
-    fn announced_for(&self, flow: &Fields, template: u16) -> Option<Rate> {
         let named = flow.number(&OF_A_SAMPLER);
         let selectors = self.sequences.iter().find_map(|it| it.selectors_of(flow));
         let Some(selectors) = selectors.filter(|_| named.unwrap_or(0) == 0) else {
-            return self.of_sampler(named, flow, template);
+            return declared.rate(self.of_sampler(named, flow, template));
         };
         let is_announced = |&id: &u64| self.candidates.iter().any(|it| it.sampler.scope.id == Some(id));
         let others = || selectors.iter().filter(|&&id| !self.sequences.iter().any(|it| it.has_filter(id)));
         if !others().any(is_announced) {
-            return self.of_sampler(others().chain(selectors).next().copied(), flow, template);
+            return declared.rate(self.of_sampler(others().chain(selectors).next().copied(), flow, template));
         }
-        // One that is not announced may sample too.
-        let rates =
-            others().map(|id| self.of_sampler(Some(*id), flow, template).filter(|_| is_announced(id)));
-        rates.reduce(|first, second| first?.then(second?))?
+        // One that is not announced may sample too. A default would contradict those that are.
+        if !others().all(is_announced) {
+            return declared.sampling;
+        }
+        let rates = others().map(|&id| self.of_sampler(Some(id), flow, template));
+        declared.rate(rates.reduce(|first, second| first?.then(second?)).flatten())
     }
 
     fn of_sampler(&self, named: Option<u64>, flow: &Fields, template: u16) -> Option<Rate> {

@@ -11,7 +11,7 @@ use crate::parse::netflow::stream::Context;
 const MAX_SEQUENCES: usize = 4096;
 /// With its place in the map.
 const SEQUENCE_BYTES: usize = 64;
-/// The algorithm of a selector that takes all packets with some property.
+/// The algorithm of a selector that takes all packets or flows with some property.
 const FILTERS: u16 = 5;
 
 /// It is saved apart: see `crate::saved::SEQUENCES`.
@@ -36,7 +36,7 @@ impl Sequences {
 
     /// Takes what a record of options says of a selector's kind.
     pub fn note_filter(&mut self, options: &Fields, context: &mut Context) {
-        let algorithm = options.number::<u16>(&[Field::SelectorAlgorithm]);
+        let algorithm = options.number::<u16>(&[Field::SelectorAlgorithm, Field::FlowSelectorAlgorithm]);
         let Some((id, algorithm)) = options.number(&[Field::SelectorId]).zip(algorithm) else { return };
         *context.has_news |= match algorithm {
             FILTERS => context.may_grow && self.filters.len() < MAX_SEQUENCES && self.filters.insert(id),
