@@ -292,7 +292,8 @@ impl Stream {
     /// Returns the number of records, if all could be read.
     fn read_v5(&self, message: &Message, context: &mut Context, rows: &mut Vec<Parsed>) -> Option<u32> {
         let (records, is_whole) = v5::records(message);
-        records.iter().for_each(|fields| self.value(fields, v5::rate(message), message, context, rows));
+        let rate = context.arrival.declared.rate(v5::rate(message));
+        records.iter().for_each(|fields| self.value(fields, rate, message, context, rows));
         rows.extend((!is_whole).then_some(Err(Loss::Malformed)));
         is_whole.then_some(records.len() as u32)
     }
