@@ -24,7 +24,10 @@ const MOST_WEIGHED: usize = 256;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Member {
     pub votes: bool,
+    /// Only since it has been expected to answer, which begins anew with each term.
     pub silent_for: Duration,
+    /// Whether it has really answered within [`PRESENT`].
+    pub is_present: bool,
     pub caught_up: bool,
 }
 
@@ -108,12 +111,13 @@ impl Situation<'_> {
             let Some(instead_of) = self.info(learner).and_then(place_for).filter(|_| answers) else {
                 return Some(Step::Dismiss(learner));
             };
-            return (member.caught_up && member.silent_for < PRESENT)
-                .then_some(Step::Promote { learner, instead_of });
+            return (member.caught_up && member.is_present).then_some(Step::Promote { learner, instead_of });
         }
         let is_willing = |voter| self.info(voter).is_some_and(|it| it.is_willing() && !it.stopping);
-        let is_heir =
-            |&voter: &PeerId| is_willing(voter) && self.members[&voter].silent_for < PRESENT.min(self.grace);
+        let is_heir = |&voter: &PeerId| {
+            let Member { is_present, silent_for, .. } = self.members[&voter];
+            is_willing(voter) && is_present && silent_for < self.grace
+        };
         if !short
             && !is_willing(self.leader)
             && let Some(heir) = self.voters().find(is_heir)
@@ -124,7 +128,7 @@ impl Situation<'_> {
         let takes_turns = !short
             && going.is_none()
             && !in_turn.is_empty()
-            && self.members.values().all(|member| member.silent_for < PRESENT);
+            && self.members.values().all(|member| member.is_present);
         if takes_turns
             && self.in_turn.first() == Some(&self.leader)
             && let Some(heir) = in_turn.iter().rev().map(|&(_, voter)| voter).find(is_heir)
@@ -181,7 +185,7 @@ mod tests {
         let common = cluster(&machine_of, dead, change);
         let member = |peer: PeerId, votes| {
             let silent_for = Duration::from_secs(if dead.contains(&peer.0) { 60 } else { 0 });
-            (peer, Member { votes, silent_for, caught_up: true })
+            (peer, Member { votes, silent_for, is_present: silent_for < PRESENT, caught_up: true })
         };
         let members = (0..13).map(|id| member(PeerId(id), true)).collect();
         let mut now = Situation {
@@ -283,10 +287,33 @@ mod tests {
     }
 
     #[test]
+    fn a_full_leader_hands_over_only_to_a_voter_that_has_answered_it() {
+        let common = cluster(
+            |peer| peer,
+            &[],
+            |it| it.condition = if it.id == PeerId(5) { Condition::Sound } else { Condition::Full },
+        );
+        let step = |is_present| {
+            let member = Member { votes: true, silent_for: Duration::ZERO, is_present, caught_up: true };
+            let members = (0..13).map(|id| (PeerId(id), member)).collect();
+            Situation {
+                leader: PeerId(0),
+                members,
+                common: &common,
+                grace: PRESENT,
+                in_turn: Vec::new(),
+                lot: 0,
+            }
+            .next_step(|_| false)
+        };
+        assert_eq!([true, false].map(step), [Some(Step::HandOver(PeerId(5))), None]);
+    }
+
+    #[test]
     fn votes_go_round_one_at_a_time_and_stay_spread_over_the_zones() {
         let common = cluster(|peer| peer, &[], |it| it.zone = (it.id.0 % 7).to_string().parse().ok());
         let (start, turn) = (Instant::now(), Duration::from_secs(13 * 60));
-        let member = |votes| Member { votes, silent_for: Duration::ZERO, caught_up: true };
+        let member = |votes| Member { votes, silent_for: Duration::ZERO, is_present: true, caught_up: true };
         let members = (0..13).map(|id| (PeerId(id), member(true))).collect();
         let mut now = Situation {
             leader: PeerId(0),

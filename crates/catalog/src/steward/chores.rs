@@ -6,21 +6,16 @@ use std::time::Duration;
 
 use consensus::{Checkpoint, MemberChange, Owner, Progress, Seating};
 use net::{PeerId, timing};
-use records::WIDTH;
 use records::panel::Panel;
 use tokio::time::{Instant, sleep};
 
 use super::Steward;
+use super::arrivals::Arrivals;
 use super::choice::{Member, PRESENT, Situation, Step};
 use super::turns::Turns;
 use crate::machine::Voter;
 
 const TICK: Duration = Duration::from_millis(200);
-/// Newcomers are placed once no more have come for this long, or after the longest wait.
-const JOINS_QUIET: Duration = Duration::from_secs(1);
-const JOINS_LONGEST: Duration = Duration::from_secs(20);
-/// The first cells are formed without the peers still expected once none has come for this long.
-const EXPECTED_LONGEST: Duration = Duration::from_secs(60);
 /// A full or slow peer may get a vote for the sake of its domain. If it could not take it, others are tried for this long.
 const PASSED_OVER: Duration = Duration::from_secs(600);
 
@@ -31,8 +26,6 @@ struct Term {
     expected: BTreeMap<PeerId, Expected>,
     /// When each was last dismissed as a learner.
     dismissed: BTreeMap<PeerId, Instant>,
-    /// How many peers wait for a cell, since when any have, and since when that many.
-    waiting: Option<(usize, Instant, Instant)>,
 }
 
 /// Since when a member has been expected to answer. For a learner that begins anew with each further piece of the image that it
@@ -67,6 +60,7 @@ fn bytes_of(voter: &Voter) -> usize {
 impl Steward {
     pub(super) async fn tend(self: Arc<Self>, voter: Arc<Voter>) {
         let (mut term, mut turns) = (Term::default(), Turns::new(self.vote_turn));
+        let mut arrivals = Arrivals::default();
         loop {
             let tick = Instant::now();
             sleep(TICK).await;
@@ -83,26 +77,17 @@ impl Steward {
             if !std::mem::replace(&mut term.begun, true) {
                 tracing::info!("leading the catalog");
             }
-            self.place_newcomers(&voter, &mut term).await;
+            self.place_newcomers(&voter, &mut arrivals, tick.elapsed()).await;
             let _ = self.link.within(timing::DECISION, self.mend_voters(&voter, &mut term, &turns)).await;
         }
     }
 
-    async fn place_newcomers(&self, voter: &Voter, term: &mut Term) {
+    async fn place_newcomers(&self, voter: &Voter, arrivals: &mut Arrivals, watched: Duration) {
         let (waiting, placed, expected) = voter
             .replica
             .read(|it| (it.waiting.len(), it.common.peers.len(), it.settings.expected_peers as usize));
-        let now = Instant::now();
-        let (counted, first, last) = term.waiting.take().unwrap_or((waiting, now, now));
-        let last = if counted == waiting { last } else { now };
-        let due = match placed {
-            0 => waiting >= expected || (waiting >= WIDTH && now - last >= EXPECTED_LONGEST),
-            _ => now - last >= JOINS_QUIET || now - first >= JOINS_LONGEST,
-        };
-        if waiting == 0 {
-            return;
-        }
-        if due && self.may_decide(voter).await {
+        arrivals.observe(waiting, watched);
+        if arrivals.are_due(placed, expected) && self.may_decide(voter).await {
             if placed == 0 {
                 // Before the cluster serves, or for a moment a few of its seeds could stop it, and a recovery too.
                 let founders = voter.replica.read(|state| state.waiting.clone());
@@ -111,8 +96,7 @@ impl Steward {
                 self.arbiters.mend_panels(voter, &panel).await;
             }
             voter.write(&voter.replica.read(|state| state.0.clone()).welcome()).await;
-        } else {
-            term.waiting = Some((waiting, first, last));
+            *arrivals = Arrivals::default();
         }
     }
 
@@ -128,9 +112,10 @@ impl Steward {
         let members = seated.iter().map(|(&peer, member @ &Progress { votes, heard, caught_up, .. })| {
             let expected =
                 term.expected.entry(peer).or_insert_with(|| Expected::of(member)).waited_for(member);
-            let silent_for =
-                if peer == self.link.me() { Duration::ZERO } else { heard.unwrap_or(expected).min(expected) };
-            (peer, Member { votes, silent_for, caught_up })
+            let heard = if peer == self.link.me() { Some(Duration::ZERO) } else { heard };
+            let (silent_for, is_present) =
+                (heard.unwrap_or(expected).min(expected), heard.is_some_and(|it| it < PRESENT));
+            (peer, Member { votes, silent_for, is_present, caught_up })
         });
         let (common, settings) = voter.replica.read(|state| (state.common.clone(), state.settings));
         if common.peers.is_empty() {

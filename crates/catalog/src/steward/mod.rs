@@ -1,5 +1,6 @@
 //! What the catalog does on a peer that runs Raft: the leader turns proposals into `entries`, and every voter has `chores`.
 
+mod arrivals;
 mod choice;
 mod chores;
 mod copies;
