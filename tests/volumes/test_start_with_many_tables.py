@@ -1,4 +1,4 @@
-"""A peer that starts looks each of its old stripes up in the volumes of every table, on the thread that answers pings.
+"""A peer that starts looks each of its old stripes up, at a cost that must not grow with the tables (bug 3040).
 
 1,000 tables that each get a row now and then close 48,000 stripes a day. `--stripe-rows 10` stands in for waiting until 30,000 have aged.
 """
@@ -6,7 +6,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Refused, eventually
-from known_issues import BugShown, fills_the_machine, open_bug, shows_the_bug
+from known_issues import fills_the_machine
 
 TABLES, STRIPES = 1000, 30_000
 COLUMNS = "ts TIMESTAMP, k INT, v BIGINT, a INT, b INT, c INT, INDEX (k)"
@@ -22,7 +22,6 @@ def serves(cluster, peer):
 
 
 @fills_the_machine
-@open_bug(3040, every_time=False, raises=BugShown)
 def test_a_cluster_of_a_thousand_tables_serves_within_a_minute_of_a_blackout(start_in_memory):
     cluster = start_in_memory(flags=["--stripe-rows", 10, "--grace-seconds", 900, "--scrub-seconds", 86400])
     create = lambda n: eventually(lambda: cluster.ask(f"CREATE TABLE IF NOT EXISTS t{n} ({COLUMNS})"), "a table")
@@ -44,5 +43,4 @@ def test_a_cluster_of_a_thousand_tables_serves_within_a_minute_of_a_blackout(sta
         served = serves(cluster, int(time.monotonic()) % 14)
     cpu = [round(time.clock_gettime((~peer["pid"] << 3) | 2)) for peer in cluster.peers]
     print(f"served: {served}, after {time.monotonic() - began:.0f} s; each peer's seconds of CPU: {cpu}")
-    with shows_the_bug():
-        assert served, f"nothing is served a minute after the blackout; each peer's seconds of CPU: {cpu}"
+    assert served, f"nothing is served a minute after the blackout; each peer's seconds of CPU: {cpu}"

@@ -55,7 +55,7 @@ pub use records::{
 pub use records::{Batches, FailureZone, GroupOutline};
 pub use records::{Behind, Fenced, Generation, Note, Pieces};
 pub use records::{Cause, Clock, Creation, Hold, Purged, Tick, Trashed, due_horizon};
-pub use records::{Cohort, Run, State, StripeRef, Tally, UpgradeStep};
+pub use records::{Cohort, Run, State, StripeRef, Tally, UpgradeStep, by_placement};
 pub use records::{EndedText, MOST_TEXT_BYTES, Text, TextListing, WantedTexts};
 pub use records::{Find, Finds, Found, Remainder};
 pub use recovery::{RecoverError, Recovered};

@@ -70,7 +70,7 @@ pub use salvage::{Cuts, Find, Finds, Found, Remainder, Salvage, Tail};
 pub use settings::Settings;
 pub use state::Sealed;
 pub use state::{Part, State, UpgradeStep};
-pub use stripes::{Cohort, Tally};
+pub use stripes::{Cohort, Tally, by_placement};
 pub use texts::{EndedText, MOST_TEXT_BYTES, Text, TextListing, Texts, WantedTexts};
 pub use trash::{Cause, Purged, Trashed};
 pub use view::{Common, View};

@@ -104,7 +104,7 @@ fn can_spare(view: &View, without: &[PeerId]) -> bool {
         [BTreeSet::from_iter(able().map(|peer| &peer.domain)), others().map(|peer| &peer.domain).collect()];
     others().count() >= WIDTH + PARITY
         && left.len() >= domains.len().min(WIDTH)
-        && !view.cohorts().any(|cohort| view.is_stranded(&cohort.sample(), without))
+        && !view.cohorts().any(catalog::by_placement(|stripe| view.is_stranded(stripe, without)))
 }
 
 #[cfg(test)]

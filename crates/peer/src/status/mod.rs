@@ -227,14 +227,13 @@ impl Peer {
             let stripe = view.stripe(id).expect("it was found in this view");
             count_losses(&stripe, 1, untold[&group], untold[&group].union(slots));
         }
+        let mut is_stranded = catalog::by_placement(|stripe| {
+            view.is_stranded(stripe, &leaving) && view.last_resort(stripe, &leaving, |_| true).is_none()
+        });
         for cohort in view.cohorts() {
             let count = cohort.tally.stripes;
             stripes.total += count;
-            let sample = cohort.sample();
-            if view.is_stranded(&sample, &leaving) && view.last_resort(&sample, &leaving, |_| true).is_none()
-            {
-                stripes.stranded += count;
-            }
+            stripes.stranded += usize::from(is_stranded(cohort)) * count;
             stripes.degraded += usize::from(fragile.contains(&cohort.group)) * count;
             stripes.crowded += usize::from(crowded.contains(&cohort.group)) * count;
         }

@@ -31,6 +31,8 @@ const LINE_UP: Duration = Duration::from_millis(100);
 const MANY_TASKS: usize = 4096;
 /// A query does without a peer that lacks so many fragments of its first day or later ones. A few it fetches from stand-ins by itself.
 const MANY_LACKING: usize = 32;
+/// So many are looked at in some milliseconds.
+const STRIPES_IN_A_TURN: usize = 4096;
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LAST_RETRY: Duration = Duration::from_secs(4);
 
@@ -48,6 +50,16 @@ fn allowance(chore: Chore) -> (usize, usize) {
         | Chore::ReportForgotten(_)
         | Chore::Discard => (2, 64),
         Chore::ReportArrived => (ARRIVALS, 256),
+    }
+}
+
+/// At a start these are all of the peer's stripes, and the I/O thread must answer pings meanwhile.
+async fn in_turns(ids: &[StripeId], mut work: impl FnMut(&[StripeId])) {
+    for (turn, ids) in ids.chunks(STRIPES_IN_A_TURN).enumerate() {
+        if turn > 0 {
+            tokio::task::yield_now().await;
+        }
+        work(ids);
     }
 }
 
@@ -106,8 +118,8 @@ impl Member {
                 biased;
                 () = sleep_until(tick) => {
                     tick = self.peer.0.host.next_tick();
-                    self.follow();
-                    self.review_newcomers();
+                    self.follow().await;
+                    self.review_newcomers().await;
                     self.end_lingering();
                     self.peer.0.net.set_refilling(self.last_day_lacking());
                     self.peer.drop_doomed(&self.view);
@@ -119,7 +131,7 @@ impl Member {
                     }
                 }
                 () = &mut settling, if !is_settled => {
-                    self.follow();
+                    self.follow().await;
                     is_settled = true;
                 }
                 Ok(()) = misses.changed() => {
@@ -135,7 +147,7 @@ impl Member {
                 }
                 Ok(()) = damage.changed() => {
                     damaged = *damage.borrow_and_update();
-                    self.review_damage();
+                    self.review_damage().await;
                     // It may be the whole disk.
                     if looking.is_empty() {
                         looking.push(store.notice_missing());
@@ -143,7 +155,7 @@ impl Member {
                 }
                 Ok(()) = new_view => {
                     looked = Instant::now();
-                    self.follow();
+                    self.follow().await;
                     if warming.is_empty() {
                         warming.push(store.warm());
                     }
@@ -184,7 +196,7 @@ impl Member {
     }
 
     /// Moves to the newest view. This joins every committed piece to its stripe.
-    pub fn follow(&mut self) {
+    pub async fn follow(&mut self) {
         let earlier = std::mem::replace(&mut self.view, self.peer.0.catalog.view());
         if self.view.recovered_at() != earlier.recovered_at() {
             self.peer.0.forgotten_slots.lock().extend(self.view.forgotten_since(&earlier, self.peer.id()));
@@ -193,13 +205,18 @@ impl Member {
             0 => self.view.stripes_concerning(self.peer.id()).map(|stripe| stripe.id).collect(),
             _ => self.view.stripes_changed_since(&earlier),
         };
-        if (self.view.cell(), self.view.recovered_at()) == (earlier.cell(), earlier.recovered_at()) {
-            let store = &self.peer.0.store;
-            let gone = changed.iter().filter(|&&id| store.has_any_of(id) && self.view.stripe(id).is_none());
-            gone.filter_map(|&id| earlier.stripe(id)).for_each(|stripe| store.note_deleted(stripe.name()));
-        }
-        self.peer.note_commits(&earlier, &self.view, &changed);
-        changed.into_iter().for_each(|stripe| self.review(stripe));
+        in_turns(&changed, |changed| {
+            if (self.view.cell(), self.view.recovered_at()) == (earlier.cell(), earlier.recovered_at()) {
+                let store = &self.peer.0.store;
+                let gone =
+                    changed.iter().filter(|&&id| store.has_any_of(id) && self.view.stripe(id).is_none());
+                gone.filter_map(|&id| earlier.stripe(id))
+                    .for_each(|stripe| store.note_deleted(stripe.name()));
+            }
+            self.peer.note_commits(&earlier, &self.view, changed);
+        })
+        .await;
+        self.review_all(&changed).await;
         let salvage = |view: &View| {
             (
                 view.salvage().map(|salvage| salvage.since),
@@ -213,27 +230,31 @@ impl Member {
             || stood != self.standing
             || salvage(&earlier) != salvage(&self.view)
         {
-            self.review_store();
+            self.review_store().await;
         }
     }
 
     /// A reader may join pieces, or another peer hand a fragment over, just as the stripe goes. No later view speaks of it.
-    fn review_newcomers(&mut self) {
+    async fn review_newcomers(&mut self) {
         if self.view.snapshot().0 > 0 {
-            self.peer.0.store.take_newcomers().into_iter().for_each(|stripe| self.review(stripe));
+            self.review_all(&Vec::from_iter(self.peer.0.store.take_newcomers())).await;
         }
     }
 
     /// A reader may have joined pieces by a newer view, to a stripe that this loop's view does not have yet.
-    pub fn review_damage(&mut self) {
-        self.follow();
-        self.review_store();
+    pub async fn review_damage(&mut self) {
+        self.follow().await;
+        self.review_store().await;
     }
 
-    fn review_store(&mut self) {
+    async fn review_store(&mut self) {
         if self.view.snapshot().0 > 0 {
-            self.peer.0.store.stripes().into_iter().for_each(|stripe| self.review(stripe));
+            self.review_all(&Vec::from_iter(self.peer.0.store.stripes())).await;
         }
+    }
+
+    async fn review_all(&mut self, ids: &[StripeId]) {
+        in_turns(ids, |ids| ids.iter().for_each(|&id| self.review(id))).await;
     }
 
     fn review(&mut self, id: StripeId) {

@@ -99,7 +99,7 @@ async fn a_peer_does_not_lack_a_fragment_that_is_only_moving_to_it() {
     let is_moving = |view: &Arc<View>| view.stripe(stripe.id).is_some_and(|it| it.moves > stripe.moves);
     let view = outsider.0.catalog.watch().wait_for(is_moving).await.unwrap().clone();
     let mut member = Member::new(outsider.clone());
-    member.follow();
+    member.follow().await;
     assert_eq!((outsider.chore(&view, stripe.id), member.has_all()), (Some(Chore::Acquire), true));
 }
 
@@ -109,7 +109,7 @@ async fn damage_to_a_stripe_that_only_a_reader_has_heard_of_leaves_a_gap() {
     let holder = &cluster.peers[13];
     holder.fresh_view().await.unwrap();
     let mut member = Member::new(holder.clone());
-    member.follow();
+    member.follow().await;
     cluster.append(0, 1, 30).await.unwrap();
     let view = holder.fresh_view().await.unwrap();
     let stripe = view.all_stripes().next().unwrap();
@@ -117,7 +117,7 @@ async fn damage_to_a_stripe_that_only_a_reader_has_heard_of_leaves_a_gap() {
 
     cluster.delete_log(holder.id());
     holder.0.store.notice_missing().await;
-    member.review_damage();
+    member.review_damage().await;
     // The peer's own upkeep runs too, and may have had the stripe closed already.
     let is_closed = holder.0.catalog.view().stripe(stripe.id).unwrap().closed;
     assert!(is_closed || member.gaps().contains(&(stripe.group, stripe.table)));

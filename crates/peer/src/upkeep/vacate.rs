@@ -50,11 +50,11 @@ impl Peer {
 
     /// The commands that let repair go on where it has run out of peers.
     pub(crate) async fn vacate_slots(&self, view: &View, leaving: &[PeerId]) -> Vec<Command> {
-        let stuck = view.cohorts().filter(|cohort| {
-            cohort.moving_to.is_none()
-                && !cohort.past.is_empty()
-                && view.last_resort(&cohort.sample(), leaving, |_| true).is_some()
-        });
+        let mut has_last_resort =
+            catalog::by_placement(|it| view.last_resort(it, leaving, |_| true).is_some());
+        let stuck = view
+            .cohorts()
+            .filter(move |&it| it.moving_to.is_none() && !it.past.is_empty() && has_last_resort(it));
         let most = MOST_STRIPES.min(view.moves_in_a_round());
         let stripes = Vec::from_iter(stuck.flat_map(|cohort| cohort.stripes()).take(most));
         let mut asked = BTreeMap::<PeerId, Vec<StripeId>>::new();

@@ -13,6 +13,8 @@ use crate::Node;
 use crate::error::Failure;
 
 /// The least time between two looks at a catalog that changes with every append.
+/// The I/O thread does other work after looking at so many.
+const ROLLUPS_IN_A_TURN: usize = 1024;
 const PACE: Duration = Duration::from_millis(100);
 const RETRY: Duration = Duration::from_secs(2);
 /// How long sheets that the catalog does not list are kept: for a build that is about to be
@@ -81,7 +83,10 @@ async fn work(
     let (me, held) = (node.net.me(), node.rollups.held());
     let (mut listed, mut failed) = (BTreeSet::new(), false);
     let (earlier, was_unreadable) = (std::mem::take(stalls), std::mem::take(unreadable));
-    for rollup in view.rollups() {
+    for (place, rollup) in view.rollups().enumerate() {
+        if place % ROLLUPS_IN_A_TURN == ROLLUPS_IN_A_TURN - 1 {
+            tokio::task::yield_now().await;
+        }
         let Some(group) = view.keeper(rollup.id) else { continue };
         let Some(slot) = group.slot_of(me) else { continue };
         let chain = Chain { node, view, group, rollup };

@@ -62,12 +62,9 @@ impl View {
                 continue;
             }
             let lineage = Lineage::of(self, Some(home));
-            let mut stripes = self
-                .cohorts()
-                .filter(|it| self.holdings.groups[&it.group].home() == home.id)
-                .map(|it| it.sample());
-            let worst =
-                if stripes.all(|stripe| self.spares(&stripe, &[]) > PARITY) { Fit::Fresh } else { Fit::Own };
+            let mut cohorts = self.cohorts().filter(|it| self.holdings.groups[&it.group].home() == home.id);
+            let has_spares = crate::by_placement(|stripe| self.spares(stripe, &[]) > PARITY);
+            let worst = if cohorts.all(has_spares) { Fit::Fresh } else { Fit::Own };
             for (giver, slot) in seats(&home.members) {
                 let crowd = |peer| {
                     (

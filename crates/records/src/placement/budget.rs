@@ -11,6 +11,7 @@ use itertools::Itertools;
 use layout::{GroupId, PARITY, StripeId};
 use net::PeerId;
 
+use super::lineage::Lineages;
 use crate::{Cohort, Command, Group, Target, View};
 
 /// The moves that the fleet begins in one round of its failure detectors, which takes a second or more.
@@ -76,12 +77,14 @@ impl View {
 
     fn backlogs(&self, leaving: &[PeerId]) -> Vec<(&Group, Backlog<'_>)> {
         let mut backlogs = BTreeMap::<GroupId, Backlog>::new();
+        let mut lineages = Lineages::default();
+        let mut destination = crate::by_placement(|stripe| self.destination(stripe, leaving, &mut lineages));
         for cohort in self.cohorts() {
             let (group, is_moving) = (&self.holdings.groups[&cohort.group], cohort.moving_to.is_some());
             if !is_moving && group.open && group.fits(leaving, &[]) {
                 continue;
             }
-            let to = self.destination(&cohort.sample(), leaving);
+            let to = destination(cohort);
             if is_moving || to != Target::Existing(group.id) {
                 let backlog = backlogs.entry(group.id).or_default();
                 backlog.cohorts.push((cohort, to));

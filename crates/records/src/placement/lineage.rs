@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use layout::{Slot, SlotSet};
+use layout::{GroupId, Slot, SlotSet};
 use net::PeerId;
 
 use crate::{Cohort, Group, View, WIDTH, seats};
@@ -22,6 +22,9 @@ pub(crate) struct Lineage {
     /// The slots that each peer has had under any home.
     in_cell: BTreeMap<PeerId, SlotSet>,
 }
+
+/// Those of one view that have been worked out, by home. Each takes a pass over all cohorts.
+pub(crate) type Lineages = BTreeMap<GroupId, Lineage>;
 
 /// What it would do to a lineage to give a peer a slot, from the least harm to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -15,7 +15,7 @@ use net::PeerId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::domains::Excess;
-use super::lineage::{Fit, Lineage};
+use super::lineage::{Fit, Lineage, Lineages};
 use crate::records::clashes;
 use crate::zones::areas;
 use crate::{Condition, Group, Members, PeerInfo, Stripe, Target, View, WIDTH, seats};
@@ -117,6 +117,12 @@ impl View {
     ) -> Option<Members> {
         let down = home.members.iter().filter(|&&peer| !self.is_eligible(peer));
         let without: Vec<PeerId> = without.iter().chain(down).copied().collect();
+        // Each append that waits asks again and again, and a lineage takes a pass over all cohorts.
+        let outsiders =
+            self.peers_of(self.cell).map(|peer| peer.id).filter(|peer| !home.members.contains(peer));
+        let mut able =
+            outsiders.chain(home.members).filter(|peer| !without.contains(peer) && self.is_eligible(*peer));
+        able.nth(WIDTH - 1)?;
         self.variant(home, &without, held, &Lineage::of(self, Some(home)))
             .filter(|members| self.is_as_spread(members, &home.members))
     }
@@ -203,9 +209,20 @@ impl View {
     }
 
     /// Better members than those of [`Target::New`], at the price of a pass over all cohorts.
-    pub(crate) fn side_group(&self, stripe: &Stripe, without: &[PeerId]) -> Option<Members> {
+    pub(crate) fn side_group(
+        &self,
+        stripe: &Stripe,
+        without: &[PeerId],
+        lineages: &mut Lineages,
+    ) -> Option<Members> {
         let (current, held) = self.history(stripe);
-        self.variant(current, without, &held, &Lineage::of(self, self.group(current.home())))
+        let home = current.home();
+        self.variant(
+            current,
+            without,
+            &held,
+            lineages.entry(home).or_insert_with(|| Lineage::of(self, self.group(home))),
+        )
     }
 
     /// A stripe's group, and all who have had a slot of it.

@@ -19,6 +19,7 @@ use net::PeerId;
 
 pub(crate) use self::budget::{BEGUN_IN_A_ROUND, MOST_MOVING};
 use self::domains::Excess;
+use self::lineage::Lineages;
 pub use self::loads::Loads;
 use crate::{Command, Group, Members, Purpose, Settings, Stripe, Target, View};
 
@@ -57,14 +58,14 @@ impl View {
     /// Sends the stripe to a group with as few of `without` as may be, its home if it can, or ends its move. With
     /// nobody to leave out, this folds a detour. `None` if it is where it should be, or on its way there.
     pub fn relocate(&self, stripe: &Stripe, without: &[PeerId]) -> Option<Command> {
-        let to = self.destination(stripe, without);
+        let to = self.destination(stripe, without, &mut Lineages::default());
         self.needs_redirecting(stripe, to).then(|| stripe.move_to(to))
     }
 
-    fn destination(&self, stripe: &Stripe, without: &[PeerId]) -> Target {
+    fn destination(&self, stripe: &Stripe, without: &[PeerId], lineages: &mut Lineages) -> Target {
         match self.best_target(stripe, without) {
             (Target::New(members), left_out) => {
-                let better = self.side_group(stripe, &left_out);
+                let better = self.side_group(stripe, &left_out, lineages);
                 Target::New(better.filter(|it| self.is_as_spread(it, &members)).unwrap_or(members))
             }
             (existing, _) => existing,

@@ -1,5 +1,7 @@
 //! Stripes that are placed alike, so that what placement and status say of one holds for all of them.
 
+use std::collections::BTreeMap;
+
 use imbl::{OrdMap, OrdSet};
 use itertools::Either;
 use layout::{GroupId, Slot, Snapshot, StripeId, Summary, TableId};
@@ -144,6 +146,12 @@ impl<'a> Cohort<'a> {
     pub fn last(self) -> Snapshot {
         self.sample().last
     }
+}
+
+/// Has `judge` decide once for the cohorts of all tables that are placed alike. It must go only by a stripe's group, target and past.
+pub fn by_placement<'a, T: Copy>(mut judge: impl FnMut(&Stripe) -> T) -> impl FnMut(Cohort<'a>) -> T {
+    let mut known = BTreeMap::new();
+    move |it| *known.entry((it.group, it.moving_to, it.past)).or_insert_with(|| judge(&it.sample()))
 }
 
 impl Folded {

@@ -21,7 +21,7 @@ use layout::{GroupId, Snapshot, StripeId, Summary, TableId};
 use net::PeerId;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-pub use self::cohorts::{Cohort, Tally};
+pub use self::cohorts::{Cohort, Tally, by_placement};
 use self::cohorts::{Cohorts, Kind};
 use self::times::Times;
 use crate::view::Holdings;
@@ -280,6 +280,16 @@ impl View {
     pub fn stripes_before(&self, table: TableId, time: i64) -> impl Iterator<Item = StripeRef<'_>> {
         let folded = self.holdings.folded.before(table, time).map(StripeRef::Folded);
         folded.chain(self.holdings.stripes.before(table, time).map(StripeRef::Loose))
+    }
+
+    /// Those that may have an append after `snapshot`, in no order.
+    pub fn stripes_grown_since(
+        &self,
+        table: TableId,
+        snapshot: Snapshot,
+    ) -> impl Iterator<Item = StripeRef<'_>> {
+        let folded = self.holdings.folded.of_table_grown_since(table, snapshot).map(StripeRef::Folded);
+        self.holdings.stripes.grown_since(table, snapshot).map(StripeRef::Loose).chain(folded)
     }
 
     /// All of which a peer may be owed a fragment or have pieces: the loose ones, and the folded ones of its own groups.

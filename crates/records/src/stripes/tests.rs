@@ -61,6 +61,7 @@ pub(crate) fn check(view: &View, table: TableId, (from, to): (i64, i64), since: 
         ids(view.holdings.stripes.grown_since(table, since)),
         of(&|it| it.last > since && is_loose(it))
     );
+    assert_eq!(ids(view.stripes_grown_since(table, since)), of(&|it| it.last > since));
     assert!(view.all_stripes().all(|stripe| view.stripe(stripe.id) == Some(stripe)));
     let some = StripeId(since.0 / 3)..=StripeId(since.0);
     assert_eq!(ids(view.stripes_among(table, some.clone())), of(&|it| some.contains(&it.id)));

@@ -13,7 +13,7 @@ use super::bits::{Reader, Writer};
 use super::{Folded, PileId};
 
 /// So many ids that follow each other are packed together.
-const BLOCK: usize = 512;
+const BLOCK: usize = 256;
 
 type Tables = [Option<TableId>; BLOCK];
 

@@ -309,6 +309,10 @@ impl Folded {
         volumes.flat_map(|volume| volume.rows()).map(|row| self.stripe(row))
     }
 
+    pub fn of_table_grown_since(&self, table: TableId, snapshot: Snapshot) -> impl Iterator<Item = Stripe> {
+        self.select(table, move |volume| volume.last > snapshot, |_| true)
+    }
+
     /// Those that are new, gone, or placed or named differently, if both are of one history. The cost follows the changes.
     pub fn changed_since(&self, earlier: &Folded) -> Vec<StripeId> {
         let placed =

@@ -34,7 +34,7 @@ impl Request for Disown {
 
 /// Whether a stripe of this cell has the pieces from a commit `at` that snapshot, or may have and no longer lists its appends.
 pub(in crate::append) fn may_list(view: &View, table: TableId, pieces: Pieces, at: Snapshot) -> bool {
-    view.stripes(table).any(|stripe| {
+    view.stripes_grown_since(table, Snapshot(at.0.saturating_sub(1))).any(|stripe| {
         (stripe.group == pieces.group || stripe.moves > 0)
             && (stripe.first..=stripe.last).contains(&at)
             && stripe.entries(0).is_none_or(|mut entries| entries.any(|it| it.append == pieces.append))
