@@ -1,6 +1,6 @@
 //! When the peers that wait for a cell are placed. No I/O.
 //!
-//! It adds up the time in which this voter has led and been in touch, since no peer can join in any other. So a stutter or an
+//! Each voter adds up the time in which the catalog has had a leader, since no peer can join in any other. So a stutter or an
 //! election costs only its own time, and the wait does not begin anew.
 
 use std::time::Duration;
@@ -22,7 +22,7 @@ pub(super) struct Arrivals {
 }
 
 impl Arrivals {
-    /// So many are `waiting`, after the leader has `watched` for so much longer.
+    /// So many are `waiting`, after this voter has `watched` for so much longer.
     pub fn observe(&mut self, waiting: usize, watched: Duration) {
         self.waited = if self.waiting == 0 { Duration::ZERO } else { self.waited + watched };
         self.quiet = if self.waiting == waiting { self.quiet + watched } else { Duration::ZERO };

@@ -111,12 +111,13 @@ impl Situation<'_> {
             let Some(instead_of) = self.info(learner).and_then(place_for).filter(|_| answers) else {
                 return Some(Step::Dismiss(learner));
             };
-            return (member.caught_up && member.is_present).then_some(Step::Promote { learner, instead_of });
+            return (member.caught_up && member.silent_for < PRESENT)
+                .then_some(Step::Promote { learner, instead_of });
         }
         let is_willing = |voter| self.info(voter).is_some_and(|it| it.is_willing() && !it.stopping);
         let is_heir = |&voter: &PeerId| {
             let Member { is_present, silent_for, .. } = self.members[&voter];
-            is_willing(voter) && is_present && silent_for < self.grace
+            is_willing(voter) && is_present && silent_for < PRESENT.min(self.grace)
         };
         if !short
             && !is_willing(self.leader)
@@ -128,7 +129,7 @@ impl Situation<'_> {
         let takes_turns = !short
             && going.is_none()
             && !in_turn.is_empty()
-            && self.members.values().all(|member| member.is_present);
+            && self.members.values().all(|member| member.silent_for < PRESENT);
         if takes_turns
             && self.in_turn.first() == Some(&self.leader)
             && let Some(heir) = in_turn.iter().rev().map(|&(_, voter)| voter).find(is_heir)

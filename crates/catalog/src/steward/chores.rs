@@ -70,23 +70,25 @@ impl Steward {
                 turns.observe(roster.voters.iter().copied(), Instant::now());
             }
             // A leader that was frozen itself has no grounds to call others silent.
-            if !voter.leads() || !voter.is_in_touch() || tick.elapsed() > TICK + PRESENT {
+            let has_watched = voter.is_in_touch() && tick.elapsed() <= TICK + PRESENT;
+            if has_watched {
+                arrivals.observe(voter.replica.read(|state| state.waiting.len()), tick.elapsed());
+            }
+            if !has_watched || !voter.leads() {
                 term = Term::default();
                 continue;
             }
             if !std::mem::replace(&mut term.begun, true) {
                 tracing::info!("leading the catalog");
             }
-            self.place_newcomers(&voter, &mut arrivals, tick.elapsed()).await;
+            self.place_newcomers(&voter, &mut arrivals).await;
             let _ = self.link.within(timing::DECISION, self.mend_voters(&voter, &mut term, &turns)).await;
         }
     }
 
-    async fn place_newcomers(&self, voter: &Voter, arrivals: &mut Arrivals, watched: Duration) {
-        let (waiting, placed, expected) = voter
-            .replica
-            .read(|it| (it.waiting.len(), it.common.peers.len(), it.settings.expected_peers as usize));
-        arrivals.observe(waiting, watched);
+    async fn place_newcomers(&self, voter: &Voter, arrivals: &mut Arrivals) {
+        let (placed, expected) =
+            voter.replica.read(|it| (it.common.peers.len(), it.settings.expected_peers as usize));
         if arrivals.are_due(placed, expected) && self.may_decide(voter).await {
             if placed == 0 {
                 // Before the cluster serves, or for a moment a few of its seeds could stop it, and a recovery too.
