@@ -1,4 +1,4 @@
-"""A crowd that carries its load with room to spare does not come back from a blackout until that load is taken away.
+"""A crowd that carries its load with room to spare comes back from a blackout while its producers retry (bug 3041).
 
 Each peer has one producer, which sends 65 rows every 7 s, keeps one append open, and waits a second before it tries again. That is less than
 `tools/crowd.py` sends. The peers have two cores, the first two that the test may use.
@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from cluster import Refused
-from known_issues import BugShown, fills_the_machine, open_bug, shows_the_bug
+from known_issues import fills_the_machine
 
 PEERS, EVERY = 280, 7
 ROWS = "ts,k,v\n" + "".join(f"2027-01-04 09:00:00,{n},1\n" for n in range(65))
@@ -71,7 +71,6 @@ def cores_in_use(cluster, seconds):
 
 
 @fills_the_machine
-@open_bug(3041, every_time=False, raises=BugShown)
 def test_a_crowd_serves_within_a_minute_of_a_blackout_under_its_usual_load(crowd):
     cluster, producers = crowd, PEERS
     with producing(cluster, range(producers)) as acknowledged:
@@ -86,5 +85,4 @@ def test_a_crowd_serves_within_a_minute_of_a_blackout_under_its_usual_load(crowd
             time.sleep(0.5)
         report = f"{cores:.1f} cores before the blackout; {len(acknowledged) - before} appends acknowledged in {time.monotonic() - began:.0f} s after it"
         print(report)
-        with shows_the_bug():
-            assert len(acknowledged) >= before + producers, report
+        assert len(acknowledged) >= before + producers, report

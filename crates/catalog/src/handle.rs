@@ -57,6 +57,7 @@ struct Parts {
     outbox: Arc<Outbox>,
     courier: Arc<Courier>,
     departure: Arc<Departure>,
+    joiner: Arc<Joiner>,
     recovery: Arc<Recovery>,
 }
 
@@ -114,6 +115,7 @@ impl Catalog {
         let joiner = Arc::new(Joiner {
             departure: departure.clone(),
             asked_to_found: Default::default(),
+            has_joined: Default::default(),
             config: config.clone(),
             link: link.clone(),
             seat: seat.clone(),
@@ -168,6 +170,7 @@ impl Catalog {
             outbox,
             courier,
             departure,
+            joiner,
             recovery,
         })))
     }
@@ -307,6 +310,14 @@ impl Catalog {
     /// Waits, for as long as it takes, for the first view that has this peer in it.
     pub async fn placed(&self) -> Arc<View> {
         self.0.views.reaches(Snapshot(1)).await
+    }
+
+    /// For what every peer reads or proposes when it starts. A peer that has feeders waits, for as long as it takes, until
+    /// the catalog has taken its `Join`. That costs nothing more, while thousands of reads would hold up the voters' return.
+    pub async fn seen_to_commit(&self) {
+        if !self.0.routes.feeders().is_empty() {
+            self.0.joiner.has_joined.wait().await;
+        }
     }
 
     /// Waits, for as long as it takes, until the feed has brought `snapshot` by itself.

@@ -51,6 +51,8 @@ pub(crate) struct Joiner {
     pub outbox: Arc<Outbox>,
     pub departure: Arc<Departure>,
     pub asked_to_found: SetOnce<()>,
+    /// The catalog has decided this process's first `Join`.
+    pub has_joined: SetOnce<()>,
 }
 
 impl Joiner {
@@ -192,6 +194,7 @@ impl Joiner {
             joined = self.announce() => joined,
             never = self.take_over_vote() => match never {},
         };
+        _ = self.has_joined.set(());
         loop {
             let address = loop {
                 let view = views.borrow_and_update().clone();

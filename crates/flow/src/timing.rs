@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::Usual;
+use crate::{CROWDED, Usual};
 
 /// Longer than a busy machine keeps a peer waiting, as a rule. After it, a costly way round the peer is worth trying.
 pub const STALL: Duration = Duration::from_millis(250);
@@ -40,6 +40,11 @@ impl Usual {
     /// How long a peer must stay silent before something costly is done about it.
     pub fn sure_after(&self, least: Duration) -> Duration {
         least.max(self.timeout * SURE_TIMEOUTS)
+    }
+
+    /// How long to pause after a refusal. On crowded cores, asking again sooner takes the time that the peer needs to get ready.
+    pub fn before_asking_again(&self, least: Duration) -> Duration {
+        if self.lag < CROWDED { least } else { least.max(self.timeout) }
     }
 
     /// How often to ping a peer that has been awaited for so long. The longer that is, the less a moment matters.
@@ -85,6 +90,12 @@ mod tests {
         let pauses = |mut backoff: Backoff| [(); 5].map(|()| backoff.next_pause().as_millis());
         assert_eq!(pauses(Backoff::doubling(ms(10), ms(100))), [10, 20, 40, 80, 100]);
         assert_eq!(pauses(Backoff::up_to(ms(70))), [33, 44, 59, 70, 70]);
+    }
+
+    #[test]
+    fn a_refusal_is_followed_by_a_long_pause_only_on_crowded_cores() {
+        let pause = |lag| Usual { timeout: ms(800), lag, ..Usual::default() }.before_asking_again(ms(2));
+        assert_eq!([Duration::ZERO, ms(200)].map(pause), [ms(2), ms(800)]);
     }
 
     #[test]

@@ -84,7 +84,7 @@ impl Net {
             let given_up = async {
                 match next {
                     Some(peer) => drop(timeout(delay, self.stalled(peer)).await),
-                    None => sleep(backoff.next_pause()).await,
+                    None => sleep(self.usual().before_asking_again(backoff.next_pause())).await,
                 }
             };
             let judge = |peer, reply| {

@@ -10,6 +10,8 @@ use crate::health::now;
 use crate::{Net, PeerId, Request};
 
 const LISTENING: Duration = Duration::from_millis(500);
+/// How often either end of a handshake waits for a core.
+const WAITS_OF_A_DIAL: u32 = 4;
 /// The answers are looked for so many times.
 const LOOKS: u32 = 10;
 
@@ -35,7 +37,11 @@ impl Net {
     pub fn serve_reach(&self, is_known: impl Fn(PeerId) -> bool + Clone + Send + Sync + 'static) {
         let net = self.clone();
         let listen = move |mut peers: Vec<PeerId>, is_awaited: bool| {
-            peers.retain(|&peer| is_known(peer));
+            // A handshake would not end in time then. Whole cells would shake hands in vain, and crowd the cores still more.
+            let may_dial = is_awaited || net.usual().lag * WAITS_OF_A_DIAL < LISTENING;
+            peers.retain(|&peer| {
+                is_known(peer) && (may_dial || peer == net.me() || net.connected_at(peer).is_some())
+            });
             let listening = if is_awaited { net.usual().sure_after(STALL / 2) } else { LISTENING };
             net.clone().those_that_answer(peers, listening.min(LISTENING))
         };

@@ -119,11 +119,18 @@ impl Arbiters {
         by: Quorum,
         waiting: mpsc::Receiver<Waiter>,
     ) {
-        self.link
-            .net
-            .clone()
-            .in_batches(waiting, ROUNDS, |_| 1, |waiters| self.round(&voter, by, waiters))
-            .await;
+        self.in_rounds(waiting, ROUNDS, |waiters| self.round(&voter, by, waiters)).await;
+    }
+
+    /// On crowded cores every round takes long. One that began beside it would not end sooner, and would hold up both.
+    pub(super) async fn in_rounds<T, F: Future<Output = ()>>(
+        &self,
+        waiting: mpsc::Receiver<T>,
+        rounds: Batching,
+        round: impl Fn(Vec<T>) -> F,
+    ) {
+        let longer = || self.link.net.usual().before_asking_again(Duration::ZERO);
+        self.link.net.clone().in_paced_batches(waiting, rounds, longer, |_| 1, round).await;
     }
 
     async fn round(&self, voter: &Voter, by: Quorum, mut waiters: Vec<Waiter>) {

@@ -108,7 +108,7 @@ impl Arbiters {
                 waiters.into_iter().for_each(|waiter| _ = waiter.reply.send(count));
             }
         };
-        self.link.net.clone().in_batches(waiting, ROUNDS, |_| 1, round).await;
+        self.in_rounds(waiting, ROUNDS, round).await;
     }
 
     async fn ask_share(&self, voter: &Voter, shares: usize) -> Option<Count> {

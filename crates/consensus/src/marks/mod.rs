@@ -134,7 +134,7 @@ async fn mark_of(link: &Link, voter: PeerId, roster: u64, at_least: Option<Entry
         if let Some(mark) = link.call(voter, Exchange { roster, at_least }).await {
             return (voter, mark);
         }
-        sleep(pause.next_pause()).await;
+        sleep(link.net.usual().before_asking_again(pause.next_pause())).await;
     }
 }
 

@@ -25,7 +25,7 @@ use catalog::{AppendRequest, Author, Commit, Creation, Generation, Retention};
 use futures::FutureExt;
 use host::Host;
 use layout::{Snapshot, Table};
-use net::Net;
+use net::{Net, timing};
 use store::Store;
 use tokio::time::Instant;
 
@@ -241,6 +241,9 @@ impl Peer {
             self.fresh_view().await?;
             return self.commit_nowhere(table, 0, 0, envelope, None).await;
         }
+        // After a blackout no member takes a piece before the catalog commits. Waiting for that at the members would cost
+        // connections, pings and detours.
+        self.0.net.within(timing::DECISION, self.0.catalog.seen_to_commit()).await.ok_or(Error::NoQuorum)?;
         let lookup_bytes = if table.schema.is_lookup() { lookup::text_bytes(&rows) } else { 0 };
         let recovered_at = self.0.catalog.view().recovered_at();
         let times = Times::of(table, &rows);

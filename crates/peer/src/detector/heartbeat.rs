@@ -76,6 +76,8 @@ pub(super) fn has_rests(peers_of_cell: usize) -> bool {
 pub(super) struct Heartbeats {
     calls: FuturesUnordered<BoxFuture<'static, Option<(PeerId, Answer)>>>,
     rounds: u32,
+    /// Of the first round.
+    began: Option<Instant>,
     lag: CellLag<PeerId>,
     /// When each peer last answered.
     heard: BTreeMap<PeerId, Instant>,
@@ -88,6 +90,7 @@ impl Heartbeats {
     pub async fn call(&mut self, net: &Net, cell: &[PeerId], deadline: Instant) -> BTreeMap<PeerId, Answer> {
         let (is_new, longest) = (self.rounds == 0, net.stretched(LONGEST_ANSWER));
         self.rounds += 1;
+        self.began.get_or_insert_with(Instant::now);
         let mut rested = std::mem::take(&mut self.resting);
         rested.retain(|peer, answer| cell.contains(peer) && !net.is_down(*peer) && answer.is_fresh());
         for &peer in cell.iter().filter(|&&peer| peer != net.me() && !rested.contains_key(&peer)) {
@@ -128,9 +131,22 @@ impl Heartbeats {
     ) -> BTreeSet<PeerId> {
         let mut excused = Vec::from_iter(view.peers_of(view.cell()).filter(|it| it.up).map(|it| it.id));
         let most_answered = answers.len() * 2 >= excused.len();
-        let has_just_answered = |peer| self.heard.get(&peer).is_some_and(|heard| heard.elapsed() < borne);
+        let has_just_answered = |peer| self.silence_of(peer) < borne;
         excused.retain(|&peer| most_answered && has_just_answered(peer) && !net.is_down(peer));
         answers.keys().copied().chain(excused).collect()
+    }
+
+    /// Those of the `missed` from whom no byte has come for as long as is `borne`. Only they are worth a second opinion.
+    /// That costs nine handshakes for each, which on crowded cores would make still more peers late.
+    pub fn unheard(&self, net: &Net, missed: &[PeerId], borne: Duration) -> Vec<PeerId> {
+        let is_quiet =
+            |peer| net.estimate(peer).heard.is_none_or(|it| Instant::from_std(it).elapsed() >= borne);
+        missed.iter().copied().filter(|&peer| self.silence_of(peer) >= borne && is_quiet(peer)).collect()
+    }
+
+    /// Since its last answer, or else since it was first called.
+    fn silence_of(&self, peer: PeerId) -> Duration {
+        self.heard.get(&peer).copied().or(self.began).map_or(Duration::ZERO, |since| since.elapsed())
     }
 }
 

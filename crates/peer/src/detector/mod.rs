@@ -180,10 +180,11 @@ impl Peer {
             let next = Instant::now() + ROUND;
             let view = self.0.catalog.view();
             let cell: Vec<_> = view.peers_of(view.cell()).map(|peer| peer.id).collect();
+            let doubted = heartbeats.unheard(&self.0.net, &missed, self.among_lagging_peers(ROUND) - ROUND);
             let (mut answers, reached) = tokio::join!(
                 biased;
                 heartbeats.call(&self.0.net, &cell, next),
-                opinions::reached_by_most(&self.0.net, &missed, &heard),
+                opinions::reached_by_most(&self.0.net, &doubted, &heard),
             );
             let others = cell.iter().filter(|&&peer| peer != me && view.is_up(peer));
             (heard, missed) = others.partition(|peer| answers.contains_key(peer));

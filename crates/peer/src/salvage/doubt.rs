@@ -206,6 +206,8 @@ impl Peer {
                     );
                 }
                 drop(view);
+                // All peers ask at once, and on crowded cores the marks keep changing.
+                sleep(self.0.net.usual().before_asking_again(Duration::ZERO)).await;
                 let has_changed = timeout(pause, views.wait_for(|view| states(view) != before)).await.is_ok();
                 pause = if has_changed { FIRST_PAUSE } else { LONGEST_PAUSE.min(pause * 3 / 2) };
             }
@@ -323,7 +325,7 @@ impl Peer {
                     return;
                 }
             }
-            sleep(FIRST_PAUSE).await;
+            sleep(self.0.net.usual().before_asking_again(FIRST_PAUSE)).await;
         }
     }
 

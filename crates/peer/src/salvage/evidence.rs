@@ -71,6 +71,7 @@ impl Peer {
     }
 
     async fn insist_on_fresh_view(&self) -> Arc<View> {
+        self.0.catalog.seen_to_commit().await;
         loop {
             match self.fresh_view().await {
                 Ok(view) => return view,

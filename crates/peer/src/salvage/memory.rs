@@ -13,7 +13,7 @@ use host::{Disk, File};
 use layout::Snapshot;
 use layout::log::EntryId;
 use recovery::Evidence;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::Peer;
 
@@ -29,13 +29,23 @@ impl Peer {
     async fn check_remembered(&self, entry: EntryId) {
         let (catalog, snapshot) = (&self.0.catalog, Snapshot(entry.index));
         catalog.heard_of(Snapshot(1)).await;
-        // As a rule the view can tell, so that thousands of peers do not call the voters after a blackout.
-        while timeout(PAUSE, catalog.heard_of(snapshot)).await.is_err() {
-            if catalog.has_lost(entry).await == Some(true) {
-                return catalog.alarm().raise(snapshot, Evidence::LastHeard);
+        // After a blackout every view lacks it until the voters have a leader, and calls from all peers would keep them from
+        // electing one. So they are asked only if a view that is up to date lacks it.
+        let found_lost = async {
+            catalog.seen_to_commit().await;
+            loop {
+                sleep(PAUSE).await;
+                if self.fresh_view().await.is_ok() && catalog.has_lost(entry).await == Some(true) {
+                    return;
+                }
             }
-        }
-        if catalog.view().contradicts(entry) {
+        };
+        let is_lost = tokio::select! {
+            biased;
+            () = catalog.heard_of(snapshot) => catalog.view().contradicts(entry),
+            () = found_lost => true,
+        };
+        if is_lost {
             catalog.alarm().raise(snapshot, Evidence::LastHeard);
         }
     }

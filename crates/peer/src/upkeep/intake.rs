@@ -61,6 +61,7 @@ impl Peer {
     /// Returns once the peer's view has every commit of a piece that it acknowledged before the call.
     pub(super) async fn settle_earlier_pieces(self) {
         self.0.catalog.placed().await;
+        self.0.catalog.seen_to_commit().await;
         while self.try_to_settle().await.is_none() {
             sleep(RETRY).await;
         }

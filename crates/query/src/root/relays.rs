@@ -66,6 +66,8 @@ pub(crate) fn spares(node: &Node, view: &View, cell: CellId, relays: &[PeerId]) 
 
 /// Keeps a peer that relays connected to its whole cell. Otherwise its first query would wait for a handshake with each.
 pub(crate) async fn keep_connected(node: Arc<Node>) {
+    node.catalog.placed().await;
+    node.catalog.seen_to_commit().await;
     loop {
         let (view, me) = (node.catalog.placed().await, node.net.me());
         let is_deputy = || deputies(&view, &node.catalog.voters()).contains(&me);
