@@ -1,8 +1,12 @@
 # 3052. A founding with a machine missing can be put off for ever
 
-**Open.** An independent tester of the limits found it by reading b1d9199f. The minute for which a founding waits begins anew whenever the leader's tick is a second late (`catalog::steward::chores`).
-On a starved core one founding took 188 s. It may be why 140 machines once never began serving ([bug 85](85-seen-and-never-traced.md)), but 49 tries did not repeat that.
+**Fixed.** An independent tester of the limits found it by reading b1d9199f. On a starved core one founding took 188 s.
+It may be why 140 machines once never began serving ([bug 85](85-seen-and-never-traced.md)), but 49 tries did not repeat that.
 
-**Left to try.** No fix has been tried. Add up the time in which the leader was in touch, and do not begin anew.
+**Cause.** The minute for which a founding waits began anew whenever the leader's tick was a second late, or the leader changed. So did the wait of later newcomers.
 
-**Meanwhile.** Start the missing machine.
+**Fix.** Every voter adds up the time in which it was in touch with a leader (`catalog::steward::arrivals`). A stutter or an election costs only its own time.
+
+**Cost.** None.
+
+**Test.** `sites/test_founding_with_a_peer_missing.py`, which stops all peers for 1.5 s in every 25.
