@@ -8,9 +8,10 @@
 //! - `arbiters` decide between the voters and a `recover` that would give them up.
 //! - `latest` reads the snapshot, `feed` carries changes to the views, and `propose` carries commands to the leader.
 //! - `warrant` carries an administrator's commands there, and has the leader check who may propose what.
+//! - `revocations` keeps proof of each revocation, and repeats those that the log has lost.
 //! - `steward` is the leader's work, `join` is a newcomer's, and `departure` that of a peer that is told to stop.
 //! - `recovery` goes on from the best log that is left.
-//! - `texts` reads the texts in the trash from a voter.
+//! - `texts` reads the texts in the trash from a voter, and `hindsight` asks the voters what was the latest some time ago.
 //! - `stored_copy` reads the log of a stopped peer, for a restore.
 //! - `handle` puts them together.
 //!
@@ -23,11 +24,13 @@ mod error;
 mod feed;
 mod gate;
 mod handle;
+mod hindsight;
 mod join;
 mod latest;
 mod machine;
 mod propose;
 mod recovery;
+mod revocations;
 mod routes;
 mod shared_reads;
 mod steward;
@@ -59,5 +62,6 @@ pub use records::{Cohort, Run, State, StripeRef, Tally, UpgradeStep, by_placemen
 pub use records::{EndedText, MOST_TEXT_BYTES, Text, TextListing, WantedTexts};
 pub use records::{Find, Finds, Found, Remainder};
 pub use recovery::{RecoverError, Recovered};
+pub use revocations::Revoked;
 pub use stored_copy::StoredCopy;
 pub use warrant::{Guard, Warrant};

@@ -128,6 +128,10 @@ pub enum Statement {
 }
 
 impl Statement {
+    pub fn only_reads(&self) -> bool {
+        matches!(self, Self::Query(_) | Self::Explain { .. } | Self::ShowCreate(_) | Self::ShowTexts { .. })
+    }
+
     /// The query that it has.
     pub(crate) fn into_query(self) -> Option<Query> {
         match self {
@@ -373,7 +377,7 @@ impl Planner {
     ) -> Binder<'a> {
         let context = Context { state: &self.above.state, tables };
         let micros = |now: SystemTime| now.duration_since(UNIX_EPOCH).map_or(0, |it| it.as_micros() as i64);
-        let now = session.now.or(now).map(micros);
+        let now = now.map(micros);
         let times_with_offsets = session.parameters.iter().flat_map(times_with_offsets).collect();
         Binder {
             context,

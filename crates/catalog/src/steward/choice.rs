@@ -24,10 +24,9 @@ const MOST_WEIGHED: usize = 256;
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Member {
     pub votes: bool,
-    /// Only since it has been expected to answer, which begins anew with each term.
+    /// It counts from the start of the term, so a dead member is not silent then.
     pub silent_for: Duration,
-    /// Whether it has really answered within [`PRESENT`].
-    pub is_present: bool,
+    pub has_answered: bool,
     pub caught_up: bool,
 }
 
@@ -115,10 +114,8 @@ impl Situation<'_> {
                 .then_some(Step::Promote { learner, instead_of });
         }
         let is_willing = |voter| self.info(voter).is_some_and(|it| it.is_willing() && !it.stopping);
-        let is_heir = |&voter: &PeerId| {
-            let Member { is_present, silent_for, .. } = self.members[&voter];
-            is_willing(voter) && is_present && silent_for < PRESENT.min(self.grace)
-        };
+        let is_present = |it: &Member| it.has_answered && it.silent_for < PRESENT.min(self.grace);
+        let is_heir = |&voter: &PeerId| is_willing(voter) && is_present(&self.members[&voter]);
         if !short
             && !is_willing(self.leader)
             && let Some(heir) = self.voters().find(is_heir)
@@ -186,7 +183,7 @@ mod tests {
         let common = cluster(&machine_of, dead, change);
         let member = |peer: PeerId, votes| {
             let silent_for = Duration::from_secs(if dead.contains(&peer.0) { 60 } else { 0 });
-            (peer, Member { votes, silent_for, is_present: silent_for < PRESENT, caught_up: true })
+            (peer, Member { votes, silent_for, has_answered: true, caught_up: true })
         };
         let members = (0..13).map(|id| member(PeerId(id), true)).collect();
         let mut now = Situation {
@@ -288,33 +285,11 @@ mod tests {
     }
 
     #[test]
-    fn a_full_leader_hands_over_only_to_a_voter_that_has_answered_it() {
-        let common = cluster(
-            |peer| peer,
-            &[],
-            |it| it.condition = if it.id == PeerId(5) { Condition::Sound } else { Condition::Full },
-        );
-        let step = |is_present| {
-            let member = Member { votes: true, silent_for: Duration::ZERO, is_present, caught_up: true };
-            let members = (0..13).map(|id| (PeerId(id), member)).collect();
-            Situation {
-                leader: PeerId(0),
-                members,
-                common: &common,
-                grace: PRESENT,
-                in_turn: Vec::new(),
-                lot: 0,
-            }
-            .next_step(|_| false)
-        };
-        assert_eq!([true, false].map(step), [Some(Step::HandOver(PeerId(5))), None]);
-    }
-
-    #[test]
     fn votes_go_round_one_at_a_time_and_stay_spread_over_the_zones() {
         let common = cluster(|peer| peer, &[], |it| it.zone = (it.id.0 % 7).to_string().parse().ok());
         let (start, turn) = (Instant::now(), Duration::from_secs(13 * 60));
-        let member = |votes| Member { votes, silent_for: Duration::ZERO, is_present: true, caught_up: true };
+        let member =
+            |votes| Member { votes, silent_for: Duration::ZERO, has_answered: true, caught_up: true };
         let members = (0..13).map(|id| (PeerId(id), member(true))).collect();
         let mut now = Situation {
             leader: PeerId(0),

@@ -114,10 +114,9 @@ impl Steward {
         let members = seated.iter().map(|(&peer, member @ &Progress { votes, heard, caught_up, .. })| {
             let expected =
                 term.expected.entry(peer).or_insert_with(|| Expected::of(member)).waited_for(member);
-            let heard = if peer == self.link.me() { Some(Duration::ZERO) } else { heard };
-            let (silent_for, is_present) =
-                (heard.unwrap_or(expected).min(expected), heard.is_some_and(|it| it < PRESENT));
-            (peer, Member { votes, silent_for, is_present, caught_up })
+            let silent_for =
+                if peer == self.link.me() { Duration::ZERO } else { heard.unwrap_or(expected).min(expected) };
+            (peer, Member { votes, silent_for, has_answered: heard.is_some(), caught_up })
         });
         let (common, settings) = voter.replica.read(|state| (state.common.clone(), state.settings));
         if common.peers.is_empty() {
