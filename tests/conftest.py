@@ -28,7 +28,7 @@ def binary():
 
 @contextlib.contextmanager
 def running(binary, directory, **options):
-    """A cluster in which no peer may panic, and whose logs are shown and whose files are kept if a test fails."""
+    """A cluster in which no peer may panic or hold up its I/O thread, and whose logs are shown and whose files are kept if a test fails."""
     panics, earlier_failures = [], len(failures)
     try:
         with Cluster(binary, directory, **options) as started:
@@ -37,6 +37,7 @@ def running(binary, directory, **options):
         for log in sorted(directory.glob("logs/*.log")):
             lines = log.read_text().splitlines()
             panics += [f"{log.stem}: {line} {then}" for line, then in zip(lines, lines[1:]) if " panicked at " in line]
+            panics += [f"{log.stem}: {line}" for line in lines if "one step holds up the I/O thread" in line]
             print(*(f"{log.stem}: {line}" for line in lines[-10:]), sep="\n")
         print(f"the cluster's files: {directory}")
     assert not panics
