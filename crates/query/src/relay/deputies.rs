@@ -88,13 +88,13 @@ impl Round {
     /// Takes the round back if the deputy stalls or fails.
     async fn hand_on(&self, node: &Node, view: &Arc<View>, relay: PeerId) -> Result<Gathered, Failure> {
         let (me, account, duties) = (node.net.me(), self.account(), &node.duties);
-        let meter = &Meter::default();
+        let (meter, began) = (&Meter::default(), Instant::now());
         let ask = |relay, _: &[PeerId]| async move {
             if relay != me {
                 return node.net.call_metered(relay, self.clone(), meter).await?;
             }
             duties.open.lock().entry(account).and_modify(|on_duty| *on_duty = me);
-            Round { is_repeated: true, ..self.clone() }.relay(node, view).await
+            self.repeated_after(began.elapsed()).relay(node, view).await
         };
         let (relays, _offered) = ([relay, me], node.maps.offer(&self.job));
         let mut gathered = tokio::select! {

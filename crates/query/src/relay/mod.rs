@@ -124,6 +124,13 @@ impl Round {
         self.relay_or_hand_on(node, &node.catalog.view_at(self.needed_view(), feeder).await?, root).await
     }
 
+    /// For another relay, when the first has had it for so long.
+    pub fn repeated_after(&self, waited: Duration) -> Round {
+        let mut round = Round { is_repeated: true, ..self.clone() };
+        round.origin.claim.age += waited;
+        round
+    }
+
     fn account(&self) -> Account {
         Account { query: self.origin.claim.query, round: self.origin.round }
     }

@@ -144,7 +144,7 @@ impl<'a> Watch<'a> {
 
     /// Brings the outlook up to date. It fails to refuse a query that has just begun.
     pub fn look(&self, awaited: impl Iterator<Item = PeerId>) -> Result<(), Failure> {
-        if self.began.elapsed() < REFUSE_WITHIN.max(self.net.timeout()) {
+        if self.began.elapsed() < self.time_to_refuse() {
             self.admit()?;
         }
         let mut awaited = BTreeSet::from_iter(awaited);
@@ -155,10 +155,16 @@ impl<'a> Watch<'a> {
         Ok(())
     }
 
-    /// A query that has been let in is not given up halfway.
+    fn time_to_refuse(&self) -> Duration {
+        REFUSE_WITHIN.max(self.net.timeout())
+    }
+
+    /// A query that has been let in is not given up halfway, not even by a later relay, to which its own tasks look like a crowd.
     fn admit(&self) -> Result<(), Failure> {
         let origin = &self.round.origin;
-        let is_new = origin.round == 0 && !self.is_under_way && !origin.options.background;
+        // The first relay has had its time to refuse it, and that refusal the time to arrive.
+        let was_let_in = self.round.is_repeated && origin.claim.age > 2 * self.time_to_refuse();
+        let is_new = origin.round == 0 && !self.is_under_way && !was_let_in && !origin.options.background;
         let load = || self.net.load_before(origin.claim.query);
         if is_new && !load().admits(!self.has_scans) { Err(Failure::Busy) } else { Ok(()) }
     }

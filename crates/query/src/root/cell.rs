@@ -94,7 +94,8 @@ impl<'a> Asking<'a> {
     async fn ask(&self, relay: PeerId) -> Answer {
         let is_repeated = !self.asked.lock().is_empty();
         self.asked.lock().push(relay);
-        Ok((relay, self.put(relay, &Round { is_repeated, ..self.round.clone() }).await?))
+        let round = if is_repeated { &self.round.repeated_after(self.waits.elapsed()) } else { self.round };
+        Ok((relay, self.put(relay, round).await?))
     }
 
     async fn put(&self, relay: PeerId, round: &Round) -> Result<Gathered, Failure> {
