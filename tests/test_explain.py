@@ -138,3 +138,14 @@ def test_a_rollup_that_is_not_built_is_not_said_to_answer(cluster):
     cluster.ask(*advice_in(explain(cluster, sql)))
     plan = explain(cluster, sql)
     assert routes_in(plan) == ["two_phase"] and "young_by_region will make it coded" in plan and not advice_in(plan)
+
+
+@pytest.mark.parametrize(("query", "is_advised"), [
+    ("sum(bytes) FILTER (WHERE ts >= now() - INTERVAL '10 years') FROM {}", False),
+    ("sum(bytes) FROM {} WHERE spare > extract(year FROM now())", False),
+    ("sum(bytes) FROM {} WHERE ts >= now() - INTERVAL '10 years'", True),
+])
+def test_no_rollup_is_advised_that_would_serve_only_this_moment(cluster, table, query, is_advised):
+    """Bug 3072."""
+    plan = explain(cluster, f"SELECT region, {query.format(table)} GROUP BY 1")
+    assert (bool(advice_in(plan)), "depend on now()" in plan) == (is_advised, not is_advised)

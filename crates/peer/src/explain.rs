@@ -35,7 +35,7 @@ const TWO_PHASE: &str =
 
 impl Peer {
     /// A first draft finds the rollups that could be advised. The plan is written again once their keys have been counted.
-    pub(crate) async fn explain(&self, query: Query, view: Arc<View>, snapshot: Snapshot) -> String {
+    pub(crate) async fn explain(&self, query: Planned, view: Arc<View>, snapshot: Snapshot) -> String {
         let (draft, mut findings) = self.write_plan(query.clone(), view.clone(), Vec::new()).await;
         if findings.is_empty() {
             return draft;
@@ -52,13 +52,21 @@ impl Peer {
         self.write_plan(query, view, findings).await.0
     }
 
-    async fn write_plan(&self, query: Query, view: Arc<View>, findings: Findings) -> (String, Findings) {
+    async fn write_plan(
+        &self,
+        (query, later): Planned,
+        view: Arc<View>,
+        findings: Findings,
+    ) -> (String, Findings) {
         let now = self.0.host.wall_clock();
         let explain = move || {
             let (advised, findings) = (&RefCell::default(), &RefCell::new(findings));
+            let later = later.as_ref().map(aggregations_of);
+            let later = later.as_deref();
             let plan = query.explain(&|table, query| match query.job() {
                 Ok(job) => {
-                    Routing { view: &view, table, query, job: Arc::new(job), now, advised, findings }.notes()
+                    Routing { view: &view, table, query, job: Arc::new(job), now, later, advised, findings }
+                        .notes()
                 }
                 Err(_) => Vec::new(),
             });
@@ -69,6 +77,17 @@ impl Peer {
 }
 
 type Findings = Vec<(Candidate, Finding)>;
+/// A query, and the same with a later `now()`.
+type Planned = (Query, Option<Query>);
+
+fn aggregations_of(query: &Query) -> Vec<Aggregation> {
+    let all = RefCell::new(Vec::new());
+    query.explain(&|_, aggregation| {
+        all.borrow_mut().push(aggregation.clone());
+        Vec::new()
+    });
+    all.into_inner()
+}
 
 /// Why no rollup is advised.
 #[derive(Debug, thiserror::Error)]
@@ -89,6 +108,8 @@ enum Obstacle {
     TooManyKeys(u64),
     #[error("a rollup has no WHERE, and one of these expressions fails on a stored row")]
     Fails,
+    #[error("its keys or aggregates depend on now(), so it would serve only this moment")]
+    OfThisMoment,
 }
 
 struct Routing<'a> {
@@ -97,6 +118,8 @@ struct Routing<'a> {
     query: &'a Aggregation,
     job: Arc<Job>,
     now: SystemTime,
+    /// What the statement would ask for at another time.
+    later: Option<&'a [Aggregation]>,
     /// The statements that this plan has advised so far, by their rollups' names.
     advised: &'a RefCell<BTreeMap<String, String>>,
     findings: &'a RefCell<Findings>,
@@ -207,6 +230,14 @@ impl Routing<'_> {
     /// A statement, and the number of its keys.
     fn advice(&self) -> Result<(String, Option<u64>), Obstacle> {
         let keys = rollup::keys_for(self.query, self.table);
+        let needs_the_same = |later: &Aggregation| {
+            later.table == self.table.id
+                && later.aggregates == self.query.aggregates
+                && rollup::keys_for(later, self.table) == keys
+        };
+        if self.later.is_some_and(|later| !later.iter().any(needs_the_same)) {
+            return Err(Obstacle::OfThisMoment);
+        }
         let length = self.window().map_or(i64::MAX, |(lo, hi)| hi.saturating_sub(lo).saturating_add(1));
         let mut widths = WIDTHS;
         widths.sort_by_key(|width| length / width < BUCKETS_IN_A_WINDOW);

@@ -297,9 +297,9 @@ impl Peer {
                 let (output, report) = self.run_query(query, snapshot, routing).await?;
                 Ok(Answer { reads_only_catalog, ..Answer::rows(snapshot, output, report) })
             }
-            Statement::Explain { analyze, query } => {
+            Statement::Explain { analyze, query, later } => {
                 let (mut text, mut report) =
-                    (self.explain(query.clone(), view, latest).await, Report::default());
+                    (self.explain((query.clone(), later), view, latest).await, Report::default());
                 if analyze {
                     report = self.run_query(query, snapshot, routing).await?.1;
                     text = format!("{}\n{report}", text.trim_end());
@@ -418,7 +418,8 @@ impl Peer {
         }
         let (statement, told) = names::read_at(&self.0.host, &view, snapshot, plan).await;
         told.check_dates(&view, snapshot).ok()?;
-        let (Statement::Query(query) | Statement::Explain { analyze: true, query }) = statement.ok()? else {
+        let (Statement::Query(query) | Statement::Explain { analyze: true, query, .. }) = statement.ok()?
+        else {
             return None;
         };
         let error = self.run_query(query, snapshot, options.routing).await.err()?;

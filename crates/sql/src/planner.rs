@@ -22,6 +22,9 @@ use crate::syntax::{NewView, Parsed, parse};
 use crate::typing::{Budget, StatementZone, is_address};
 use crate::{Description, Output, Query, Session, SqlError, TimeZone, cut, gate, output};
 
+/// In microseconds: 400 days, and one of each smaller unit, so that every field of a time changes.
+const MUCH_LATER: i64 = 400 * expr::DAY + 3_661_001_001;
+
 /// The tables that a statement may name.
 pub trait Tables {
     fn table(&self, name: &str) -> Option<Arc<Table>>;
@@ -122,6 +125,8 @@ pub enum Statement {
     Store(crate::Store),
     Query(Query),
     Explain {
+        /// The same query with another `now()`, which shows what depends on that.
+        later: Option<Query>,
         analyze: bool,
         query: Query,
     },
@@ -221,8 +226,15 @@ impl Planner {
                 Statement::Query(Self::query(binder, query, &[], active)?.written_as(text, session, now))
             }
             Parsed::Explain { analyze, query } => {
+                let at = |then| {
+                    let binding = Binding::new(session.time_zone());
+                    let binder =
+                        Binder { now: Some(then), ..self.binder(session, tables, now, &binding, None) };
+                    Self::query(binder, query.clone(), &[], active).ok()
+                };
+                let later = binder.now.and_then(|now| at(now + MUCH_LATER));
                 let query = Self::query(binder, query, &[], active)?.written_as(text, session, now);
-                Statement::Explain { analyze, query }
+                Statement::Explain { analyze, query, later }
             }
         };
         gate::check_definition(&statement, floor).map(|()| statement)
