@@ -639,14 +639,13 @@ fn groups_that_are_joined_in_parts_have_the_leaders_and_the_slack_of_all_joined_
     let counts = (0..groups as u64).map(|group| group * 7919 % 1_000_003).collect();
     let partial = Partial { keys, states: vec![State::Counts(counts)] };
     let joined = Partial::merge(vec![partial.clone()]).unwrap();
-    for threshold in [0.0, 1_800_000.0] {
+    for threshold in [0.0, 1_700_000.0] {
         let ranking = Ranking { measure: 0, adds: true, descending: true, nulls_first: false };
         let ask = Leaders { ranking, depth: FULL_DEPTH, threshold, winners: None, is_local: false };
         let [sifted, plain] = [&partial, &joined].map(|partial| {
             let Standings { hashes, excesses, slack, .. } = ask.standings(partial, 1).unwrap().0;
             (std::collections::BTreeMap::from_iter(hashes.into_iter().zip(excesses)), slack)
         });
-        assert!(!plain.0.is_empty() && sifted.0 == plain.0 && sifted.1 >= plain.1);
-        assert!(sifted.1 <= plain.1.max(threshold));
+        assert!(!plain.0.is_empty() && sifted == plain);
     }
 }

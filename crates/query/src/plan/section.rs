@@ -9,9 +9,6 @@ use layout::{Digest, StripeId};
 use pack::Selection;
 use serde::{Deserialize, Serialize};
 
-/// The weight of a bulk load's stripe.
-const STEP_WEIGHT: u64 = Settings::USUAL_STRIPE_ROWS / code::DATA as u64;
-
 /// The lines from `start` to `end`, on a scale from 0 to `whole`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Section {
@@ -28,9 +25,10 @@ impl Default for Section {
 }
 
 impl Section {
-    /// All of a stripe with this [`layout::Summary::weight`]. A stripe closes only once it has passed its limit.
-    pub fn all_of(weight: u64) -> Self {
-        let whole = u16::try_from((weight + STEP_WEIGHT / 2) / STEP_WEIGHT).unwrap_or(u16::MAX).max(1);
+    /// All of a stripe with so many `rows`. A stripe closes only once it has passed its limit.
+    pub fn all_of(rows: u64) -> Self {
+        let usual = Settings::USUAL_STRIPE_ROWS;
+        let whole = u16::try_from((rows + usual / 2) / usual).unwrap_or(u16::MAX).max(1);
         Self { start: 0, end: whole, whole }
     }
 
@@ -73,8 +71,8 @@ mod tests {
 
     #[test]
     fn the_parts_of_a_stripe_have_each_line_once() {
-        for (weight, len) in [(40_000, 1), (400_000, 399_999), (1_677_722, 1_677_722), (3_000_000, 70)] {
-            let all = Section::all_of(weight);
+        for (rows, len) in [(400_000, 1), (4_000_000, 400_001), (1 << 24, 1_677_722), (30_000_000, 70)] {
+            let all = Section::all_of(rows);
             let (mut seen, mut sum) = (Selection::none(len), 0u64);
             for part in all.cut(8).flat_map(|part| part.cut(3)) {
                 let mut lines = Selection::all(len);
@@ -90,6 +88,6 @@ mod tests {
 
     #[test]
     fn a_bulk_loads_stripe_is_not_cut() {
-        assert_eq!([0, 1, 25_000, 30_000].map(Section::all_of), [Section::default(); 4]);
+        assert_eq!([0, 1, 250_000, 300_000].map(Section::all_of), [Section::default(); 4]);
     }
 }

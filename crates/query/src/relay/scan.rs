@@ -100,11 +100,11 @@ impl Relay<'_> {
 
     pub(super) fn cut(&self, stripe: &Wanted) -> Cut {
         let hole = stripe.hole;
-        let Summary { time, untimed, hourly, weight, .. } = stripe.summary;
+        let Summary { time, untimed, hourly, rows, .. } = stripe.summary;
         let cuts = |window| hole.is_some() || untimed || time.is_some_and(|time| !contains(window, time));
         // The hole of such a window is whole hours too.
         let cuts_a_zone = |window| cuts(window) && !(hourly && is_whole_hours(window));
-        let section = Some(Section::all_of(weight))
+        let section = Some(Section::all_of(rows))
             .filter(|all| all.may_be_cut() && self.node.net.gate().active >= format::V5)
             .unwrap_or_default();
         Cut { ragged: self.bounds.time.is_some_and(cuts_a_zone), hole, section }
