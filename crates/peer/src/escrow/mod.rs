@@ -1,13 +1,16 @@
 //! Keys for files that a peer must read again after a restart, and that the thief of its switch must not read.
 //!
 //! The key is never stored. The file has an [`Escrow`]: the key under a mask for each of a few other peers, its keepers. A
-//! keeper derives that mask from its own private key, the id of whoever asks, and a salt. So a keeper stores nothing and
-//! never learns the key, no other peer can get the mask, and a revoked peer is not answered. Any one keeper is enough.
+//! keeper derives that mask from its own private key and the id of whoever asks, who then salts it. So a keeper stores nothing and
+//! never learns the key, and a revoked peer is not answered. Any one keeper is enough. No other peer gets the mask, but for the
+//! `heirs` of a keeper that leaves.
+
+mod heirs;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use catalog::FailureZone;
+use catalog::{FailureZone, View};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -26,6 +29,11 @@ const ASKED: usize = 10;
 const PATIENCE: Duration = Duration::from_secs(2);
 
 type Key = [u8; 32];
+
+/// With this salt, a keeper has one mask for all of a peer's escrows, which it can hand on without knowing them.
+const LASTING: Key = [0; 32];
+/// An escrow's salt begins with so many zeros if it has such masks. Otherwise the keepers are sent that salt.
+const MARK_BYTES: usize = 12;
 
 /// It is stored, so its shape and the derivation of its masks must not change.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -90,8 +98,30 @@ fn mask(secret: &str, asker: PeerId, salt: Key) -> Key {
     mask.as_ref().try_into().expect("it has 256 bits")
 }
 
+fn has_lasting_masks(salt: Key) -> bool {
+    salt.starts_with(&[0; MARK_BYTES])
+}
+
+fn salted(mask: Key, salt: Key) -> Key {
+    hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &mask), &salt).as_ref().try_into().expect("it has 256 bits")
+}
+
+/// Who may keep this peer's keys, the best first. They are in other failure domains, unless its cell has only one. The zones take turns.
+fn candidates(view: &View, owner: PeerId, domain: &str) -> Vec<PeerId> {
+    let is_one_domain = view.peers_of(view.cell()).all(|it| it.domain == domain);
+    let others = view
+        .peers_of(view.cell())
+        .filter(|it| it.id != owner && it.up && !it.draining && (is_one_domain || it.domain != domain));
+    let mut turns = BTreeMap::<_, usize>::new();
+    let mut others =
+        Vec::from_iter(others.map(|it| (*turns.entry(&it.zone).and_modify(|n| *n += 1).or_default(), it.id)));
+    others.sort();
+    others.into_iter().map(|(_, keeper)| keeper).collect()
+}
+
 impl Peer {
     pub(crate) fn serve_escrows(&self) {
+        self.serve_heirs();
         let secret = self.0.config.credentials.as_ref().map(|credentials| credentials.key.clone());
         self.0.net.serve(move |asker, Mask { salt }| {
             std::future::ready(secret.as_deref().map(|secret| mask(secret, asker, salt)))
@@ -100,39 +130,41 @@ impl Peer {
 
     /// A new key, and what to store in its place. `None` if no peer answers.
     pub async fn key_in_escrow(&self) -> Option<(Key, Escrow)> {
-        let (key, salt) = (self.0.host.random_key(), self.0.host.random_key());
+        let (key, mut salt) = (self.0.host.random_key(), self.0.host.random_key());
+        salt[..MARK_BYTES].fill(0);
         let masked = self.find_keepers(salt, key).await;
         (!masked.is_empty()).then_some((key, Escrow { salt, masked }))
     }
 
-    /// They are in other failure domains than this peer, unless its cell has only one. The zones take turns.
     async fn find_keepers(&self, salt: Key, key: Key) -> Vec<(PeerId, Key)> {
-        let view = self.0.catalog.view();
-        let is_elsewhere = |domain: &str| domain != self.0.config.domain;
-        let is_one_domain = !view.peers_of(view.cell()).any(|it| is_elsewhere(&it.domain));
-        let others = view.peers_of(view.cell()).filter(|it| {
-            it.id != self.id() && it.up && !it.draining && (is_one_domain || is_elsewhere(&it.domain))
-        });
-        let mut turns = BTreeMap::<_, usize>::new();
-        let mut others = Vec::from_iter(
-            others.map(|it| (*turns.entry(&it.zone).and_modify(|n| *n += 1).or_default(), it.id)),
-        );
-        others.sort();
-        let asked = others.into_iter().take(ASKED).map(|(_, keeper)| self.apply_mask(keeper, salt, key));
+        let others = candidates(&self.0.catalog.view(), self.id(), &self.0.config.domain);
+        let asked = others.into_iter().take(ASKED).map(|keeper| self.apply_mask(keeper, salt, key));
         FuturesUnordered::from_iter(asked).filter_map(std::future::ready).take(KEEPERS).collect().await
     }
 
-    /// `None` if no keeper answers. Whoever uses the key must notice a wrong one, which a keeper gives once it has a new
-    /// private key.
+    /// `None` if no keeper answers, nor any heir. Whoever uses the key must notice a wrong one, which a keeper gives once it
+    /// has a new private key.
     pub async fn key_from(&self, escrow: &Escrow, is_right: impl Fn(&Key) -> bool) -> Option<Key> {
         let asked =
             escrow.masked.iter().map(|&(keeper, masked)| self.apply_mask(keeper, escrow.salt, masked));
         let mut asked = FuturesUnordered::from_iter(asked);
-        loop {
-            if let Some((_, key)) = asked.next().await?.filter(|(_, key)| is_right(key)) {
+        while let Some(answer) = asked.next().await {
+            if let Some((_, key)) = answer.filter(|(_, key)| is_right(key)) {
                 return Some(key);
             }
         }
+        self.key_from_heirs(escrow, is_right).await
+    }
+
+    async fn key_from_heirs(&self, escrow: &Escrow, is_right: impl Fn(&Key) -> bool) -> Option<Key> {
+        if !has_lasting_masks(escrow.salt) || self.keepers(escrow).staying.len() == escrow.keepers() {
+            return None;
+        }
+        let unmask = |(keeper, mask)| {
+            let &(_, masked) = escrow.masked.iter().find(|it| it.0 == keeper)?;
+            Some(xor(masked, salted(mask, escrow.salt)))
+        };
+        self.masks_from_heirs().await.into_iter().filter_map(unmask).find(is_right)
     }
 
     /// It asks nobody.
@@ -156,7 +188,11 @@ impl Peer {
         let answers = join_all(asked).await.into_iter().flatten();
         let (mut right, wrong): (BTreeMap<_, _>, BTreeMap<_, _>) =
             answers.partition(|(_, key)| is_right(key));
-        let (key, before) = (known.or(right.values().next().copied()), self.keepers(escrow));
+        let key = match known.or(right.values().next().copied()) {
+            None => self.key_from_heirs(escrow, &is_right).await,
+            key => key,
+        };
+        let before = self.keepers(escrow);
         let mut escrow = escrow.clone();
         if let Some(key) = key.filter(|_| !before.suffice(|it| right.contains_key(it))) {
             let mut found = self.find_keepers(salt, key).await;
@@ -175,8 +211,10 @@ impl Peer {
     }
 
     async fn apply_mask(&self, keeper: PeerId, salt: Key, key: Key) -> Option<(PeerId, Key)> {
-        let mask = timeout(PATIENCE, self.0.net.call(keeper, Mask { salt })).await.ok()?.ok()??;
-        Some((keeper, xor(key, mask)))
+        let is_lasting = has_lasting_masks(salt);
+        let request = Mask { salt: if is_lasting { LASTING } else { salt } };
+        let mask = timeout(PATIENCE, self.0.net.call(keeper, request)).await.ok()?.ok()??;
+        Some((keeper, xor(key, if is_lasting { salted(mask, salt) } else { mask })))
     }
 }
 
