@@ -24,3 +24,5 @@ An attempt to force it filled the queues with other queries, and then froze the 
 **Meanwhile.** Send the query again, and leave the peers some processor time.
 
 **Test.** `overload/test_running_query_is_refused.py` shows it now and then.
+
+A later independent tester saw a lone `HAVING` over 3 million keys with seven aggregates get `overloaded` in 4 of 16 tries, on a machine with five times as much work as cores. That was not traced, and may be the same.

@@ -16,8 +16,11 @@ The request is born at that snapshot, and the catalog's order refuses it if its 
 
 **Cost.** One system call for each read from a client. A change that is 0.1 s old before it is proposed takes one more round trip to the leader. Each peer and voter keeps up to some 24 KiB of dates.
 If the leader of that time is silent or has restarted, the date can be too early, and a sound request may get `overloaded`.
+A tester of the fix found that after every blackout: no voter had run at the arrival, so the request was born at snapshot 0. Such a request is now dated as before, and a voter's time begins at the end of its log.
+That tester also made the date later by stalling the leader as it was asked. A voter whose reply was slow is now asked once more.
 
 **Limits.** A request that was held up before it reached the machine is [1009](1009-late-purges.md) and [1057](1057-late-requests-store-rows-twice.md). That includes one whose TLS handshake waited for the peer, and one at a suspended virtual machine.
-On the PostgreSQL port, statements that follow a change in the same message are dated after that change, or they would be refused for their own predecessor.
+Statements that follow a change in the same message, and pipelined HTTP requests, are dated after their predecessor, or they would be refused for it.
+The kernel tells only of a socket's last byte. The same tester showed that a sender which goes on sending during the pause dates its earlier request anew. That sender has not given up, and the manual says so.
 
 **Tests.** `late/test_requests_at_a_paused_peer.py`, `consensus::timeline`, and the promise check's `late-changes` and `late-orders`, which are as strict as at 80fad5c5 again.

@@ -84,3 +84,19 @@ def test_a_session_of_postgresql_keeps_the_order_too(cluster):
         )
     assert (late_states, sound_states) == ([None, b"40001"], [None])
     assert cluster.rows("SELECT (SELECT cents FROM price), cents FROM fee") == [[3, 1]]
+
+
+def test_a_request_that_waits_for_the_end_of_a_blackout_is_not_late(cluster):
+    for sql in [VIEW("price", 1), TABLE("t")]:
+        change(cluster, sql)
+    make_token(cluster)
+    cluster.kill(*range(14))
+    cluster.restart(5, wait=False)
+    eventually(lambda: cluster.listens(5), "the peer to start")
+    with contextlib.ExitStack() as stack:
+        links = [send(cluster, 5, stack, "/v1/sql", json.dumps({"sql": sql})) for sql in (VIEW("price", 2), "INSERT INTO t VALUES (1, 2, 3)")]
+        links.append(send(cluster, 5, stack, "/v1/tokens/revoke", json.dumps({"name": "switches"})))
+        time.sleep(0.2)
+        cluster.restart(*cluster.dead, wait=False)
+        replies = [link.getresponse().read() for link in links]
+    assert not [reply for reply in replies if b"came in between" in reply], replies

@@ -15,6 +15,8 @@ use tokio::time::Instant;
 
 use crate::machine::Seat;
 
+const PROMPT: Duration = Duration::from_millis(50);
+
 #[derive(Serialize, Deserialize)]
 struct LookBack {
     span: Duration,
@@ -44,11 +46,16 @@ pub(crate) fn serve(link: &Link, seat: Arc<Seat>) {
 /// The most that a voter had applied at `then`. It is too little if those that knew better are silent.
 pub(crate) async fn latest_at(link: &Link, then: Instant) -> Snapshot {
     let voters = link.roster().map(|roster| roster.voters.clone()).unwrap_or_default();
-    let ask = async |voter| {
+    let ask_once = async |voter| {
         link.net
             .within(timing::ANSWER, link.net.call(voter, LookBack { span: then.elapsed() }))
             .await?
             .ok()?
+    };
+    // A voter that was held up has counted back from a later time.
+    let ask = async |voter| {
+        let (sent, first) = (Instant::now(), ask_once(voter).await?);
+        if sent.elapsed() < PROMPT { Some(first) } else { ask_once(voter).await }
     };
     let (mut calls, mut latest) = (FuturesUnordered::from_iter(voters.into_iter().map(ask)), Snapshot(0));
     while let Some(reply) = calls.next().await {

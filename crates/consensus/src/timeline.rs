@@ -24,6 +24,9 @@ struct Steps {
 impl Timeline {
     pub fn note(&self, reached: Snapshot) {
         let (mut steps, now) = (self.0.lock(), Instant::now());
+        if steps.all.last().is_some_and(|&(_, last)| reached <= last) {
+            return;
+        }
         steps.added += 1;
         if steps.added.is_multiple_of(STEPS_AT_ONCE) {
             steps.all = thinned(&steps.all, now);

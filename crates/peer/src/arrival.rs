@@ -30,7 +30,11 @@ impl Peer {
         if heard >= latest || catalog.view().gate().active < format::V5 {
             return latest;
         }
-        catalog.latest_at(then).await.clamp(heard, latest)
+        match catalog.latest_at(then).await.clamp(heard, latest) {
+            // Neither this peer nor a voter had the catalog then, so the request has waited for the cluster's start.
+            Snapshot(0) => latest,
+            date => date,
+        }
     }
 
     /// Refuses rows that were sent to a name while it stood for another table than this.

@@ -80,6 +80,7 @@ impl World {
 
     /// Nothing may be left of the table, in the catalog or on any disk.
     pub async fn let_all_expire(&self, replaced: &[PeerId]) -> Result<(), String> {
+        const LAGS: &str = "expiry lags";
         let Some(clocks) = &self.clocks else { return Ok(()) };
         self.eventually("the retention is short", async || self.set_retention(Some(1)).await.then_some(()))
             .await?;
@@ -102,7 +103,7 @@ impl World {
             let lead = status.clock_lead_seconds.max(0) as Millis * 1000 / Millis::from(PACE);
             match self.counted_since() {
                 since if lead > since => {
-                    Err(format!("expiry lags by {lead} ms, but all peers have run since {since}"))
+                    Err(format!("{LAGS} by {lead} ms, but all peers have run since {since}"))
                 }
                 _ => Ok(lead),
             }
@@ -111,7 +112,9 @@ impl World {
         let witnesses = self.running().into_iter().filter(|&peer| !clocks.is_ahead(peer)).count();
         let has_jumped = !self.history.borrow().wrong_clocks.is_empty();
         let known = match delay().await {
-            Err(_) if has_jumped && 2 * witnesses <= self.peers().count() => return Ok(()),
+            Err(why) if why.starts_with(LAGS) && has_jumped && 2 * witnesses <= self.peers().count() => {
+                return self.answer(self.any_running(), Question::CENSUS, None).await.map(drop);
+            }
             known => known?,
         };
         self.sleep(known).await;

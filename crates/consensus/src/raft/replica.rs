@@ -33,10 +33,12 @@ pub struct Replica<S: StateMachine> {
 }
 
 impl<S: StateMachine> Replica<S> {
-    pub(crate) fn new(checkpoint: Checkpoint<S>) -> Arc<Replica<S>> {
+    /// The entries up to `log_end` were written before now, though they have yet to be applied again.
+    pub(crate) fn new(checkpoint: Checkpoint<S>, log_end: Snapshot) -> Arc<Replica<S>> {
         let (snapshot, history) = (Snapshot(checkpoint.last.index), checkpoint.state.new_history());
         let applied = Mutex::new((checkpoint, history));
         let replica = Replica { applied, snapshot: Default::default(), timeline: Default::default() };
+        replica.timeline.note(log_end);
         replica.announce(snapshot);
         Arc::new(replica)
     }

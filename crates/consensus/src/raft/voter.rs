@@ -63,12 +63,13 @@ impl<S: StateMachine> Voter<S> {
         image: Image<S>,
         through_leader: bool,
     ) -> io::Result<Arc<Voter<S>>> {
-        let began_without_leader = (!through_leader).then(|| Snapshot(image.last().index));
+        let log_end = Snapshot(image.last().index);
+        let began_without_leader = (!through_leader).then_some(log_end);
         let empty = image.entries.iter().rev().take_while(|it| matches!(it.payload, EntryPayload::Blank));
         let first_empty_terms = empty.map(|it| it.log_id.leader_id.term).collect();
         let stop = link.stop.child_token();
         let (log, writer) = Log::create(&link.host, storage, &image).await?;
-        let replica = Replica::new(image.checkpoint);
+        let replica = Replica::new(image.checkpoint, log_end);
         let machine = Machine::new(link.clone(), storage.clone(), replica.clone());
         link.spawn(writer.write_all(machine.clone()));
         // `elections` decides when to stand, so this timeout hardly ever passes. It is drawn here because openraft's own
