@@ -15,6 +15,8 @@ The same mistake was looked for wherever work goes by tables or cohorts:
 | planning moves after a death | a pass over all cohorts for each cohort, at each round | one for each home |
 | status, the last resort, and doing without a slow peer | a search for spares for each cohort | one for each placement (`records::by_placement`) |
 | an append that waits in a cell without spares | a pass over all cohorts at each look | none |
+| status, in a cell of many stripes | a pass over each peer's stripes, and over all that any lacks, on the I/O thread | in turns, and on the pool |
+| lining up the repairs of an emptied disk | a look-up of each stripe, again and again | none |
 | the reply to a retry | a pass over the table's stripes | only over those that are late enough |
 
 **What was weighed.** Carrying the table with each id would have changed some 60 callers, and a peer's disk names a stripe by its id alone. An index of the volumes' ranges of ids does nothing, since all tables' ids are interleaved.

@@ -32,6 +32,7 @@ mod statement;
 mod status;
 mod texts;
 mod trash;
+mod turns;
 mod undated;
 mod upgrade;
 mod upkeep;

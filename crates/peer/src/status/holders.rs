@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use catalog::{Group, View, seats};
 use futures::StreamExt;
+use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use layout::{GroupId, PARITY, SlotSet, StripeId};
 use net::{NetError, PeerId};
@@ -16,6 +17,7 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::PATIENCE;
 use super::lacking::{Lacking, WhatIsLacking};
 use crate::Peer;
+use crate::turns::STRIPES_IN_A_TURN;
 
 /// How long a peer has in all before its fragments count as out of reach.
 pub(super) const LONG_PATIENCE: Duration = Duration::from_secs(6);
@@ -138,12 +140,34 @@ impl Peer {
         let again = |peer| ask(peer, Some(PATIENCE / 10));
         let unsure = holders.replies.iter().filter(|(_, reply)| matches!(reply, Reply::CannotTell));
         calls.extend(unsure.map(|(&peer, _)| again(peer)));
-        while holders.are_in_doubt(view)
-            && let Ok(Some((peer, reply, late))) = timeout_at(began + LONG_PATIENCE, calls.next()).await
-        {
+        loop {
+            let are_in_doubt;
+            (holders, are_in_doubt) = self.reckon(view, holders, |view, it| it.are_in_doubt(view)).await;
+            let next = timeout_at(began + LONG_PATIENCE, calls.next());
+            let Some(Ok(Some((peer, reply, late)))) = OptionFuture::from(are_in_doubt.then_some(next)).await
+            else {
+                return holders;
+            };
             calls.extend(matches!(reply, Reply::CannotTell).then(|| again(peer)));
             holders.note(peer, reply, late);
         }
-        holders
+    }
+
+    /// Does `work`, which may look at each stripe that anybody lacks. If the cell has many, that is done on the pool.
+    pub(super) async fn reckon<T: Send + 'static>(
+        &self,
+        view: &View,
+        holders: Holders,
+        work: fn(&View, &Holders) -> T,
+    ) -> (Holders, T) {
+        let work = move |view: &View| {
+            let outcome = work(view, &holders);
+            (holders, outcome)
+        };
+        if view.all_stripes().len() <= STRIPES_IN_A_TURN {
+            return work(view);
+        }
+        let view = view.clone();
+        self.0.host.compute(host::Priority::Urgent, move || work(&view)).await
     }
 }

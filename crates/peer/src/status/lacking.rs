@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::PATIENCE;
 use crate::Peer;
+use crate::turns::in_turns;
 
 /// A disk that has not answered for this long vouches for nothing.
 const LATELY: Duration = Duration::from_secs(5);
@@ -27,7 +28,7 @@ pub(crate) struct Looks {
     /// With when the last one began.
     turn: tokio::sync::Mutex<Option<Instant>>,
     answered: parking_lot::Mutex<Option<Instant>>,
-    last: parking_lot::Mutex<Option<Finding>>,
+    last: tokio::sync::Mutex<Option<Finding>>,
 }
 
 struct Finding {
@@ -67,12 +68,14 @@ impl Peer {
 
     async fn lacking(&self, cell: CellId, snapshot: Snapshot, asker: PeerId) -> Option<Lacking> {
         let (view, has_looked) = tokio::join!(self.view_soon(cell, snapshot, asker), self.look_at_disk());
-        let stripes = self.lacking_in(view.filter(|_| has_looked)?);
+        // It goes on if the asker gives up, so that the next one need not begin anew.
+        let stripes = tokio::spawn(self.clone().lacking_in(view.filter(|_| has_looked)?)).await.ok()?;
         Some(Lacking { stripes, is_outgrown: self.0.host.memory().is_outgrown() })
     }
 
-    fn lacking_in(&self, view: Arc<View>) -> BTreeSet<StripeId> {
-        let (store, mut last) = (&self.0.store, self.0.looks.last.lock());
+    async fn lacking_in(self, view: Arc<View>) -> BTreeSet<StripeId> {
+        // Whoever asks meanwhile waits for this look, and then has only the changes to look at.
+        let (store, mut last) = (&self.0.store, self.0.looks.last.lock().await);
         if last.is_none() {
             tokio::spawn(self.clone().forget_finding());
         }
@@ -87,9 +90,9 @@ impl Peer {
         match last.take().filter(|last| last.losses == losses && history(&last.view) == history(&view)) {
             Some(Finding { view: earlier, unsettled: mut ids, .. }) => {
                 ids.extend(view.stripes_changed_since(&earlier));
-                ids.into_iter().filter_map(|id| view.stripe(id)).for_each(|stripe| look_at(&stripe));
+                in_turns(ids.into_iter().filter_map(|id| view.stripe(id)), |stripe| look_at(&stripe)).await;
             }
-            None => view.stripes_concerning(self.id()).for_each(|stripe| look_at(&stripe)),
+            None => in_turns(view.stripes_concerning(self.id()), |stripe| look_at(&stripe)).await,
         }
         *last = Some(Finding { at: Instant::now(), view, losses, unsettled });
         lacking
@@ -98,7 +101,7 @@ impl Peer {
     async fn forget_finding(self) {
         loop {
             sleep(KEPT).await;
-            if self.0.looks.last.lock().take_if(|last| last.at.elapsed() >= KEPT).is_some() {
+            if self.0.looks.last.lock().await.take_if(|last| last.at.elapsed() >= KEPT).is_some() {
                 return;
             }
         }

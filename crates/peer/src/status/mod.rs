@@ -198,7 +198,10 @@ impl Peer {
     }
 
     async fn survey(&self, view: &View) -> Survey {
-        let holders = self.ask_holders(view).await;
+        self.reckon(view, self.ask_holders(view).await, Self::survey_by).await.1
+    }
+
+    fn survey_by(view: &View, holders: &holders::Holders) -> Survey {
         let silent =
             view.peers_of(view.cell()).map(|peer| peer.id).filter(|&id| !holders.answered(id)).collect();
         let leaving = view.peers_of(view.cell()).filter(|peer| !peer.up || peer.draining);
@@ -253,7 +256,7 @@ impl Peer {
             groups,
             stripes,
             pending_rollups,
-            repairs: Repairs::of(view, &holders),
+            repairs: Repairs::of(view, holders),
             trash: trash::Tally::of(view),
         }
     }

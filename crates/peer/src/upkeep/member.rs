@@ -12,7 +12,7 @@ use catalog::View;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use layout::{HOUR, StripeId};
+use layout::{GroupId, HOUR, StripeId};
 use recovery::Standing;
 use tokio::time::{Instant, sleep_until};
 
@@ -21,6 +21,7 @@ use super::intake::{Gaps, Known};
 use super::perform::{ChoreError, REPAIRS_AT_ONCE};
 use super::staged::Abandoned;
 use crate::Peer;
+use crate::turns::{STRIPES_IN_A_TURN, in_turns};
 
 /// Views change with every commit, and are looked at no more often than this.
 const PACE: Duration = Duration::from_millis(30);
@@ -31,8 +32,6 @@ const LINE_UP: Duration = Duration::from_millis(100);
 const MANY_TASKS: usize = 4096;
 /// A query does without a peer that lacks so many fragments of its first day or later ones. A few it fetches from stand-ins by itself.
 const MANY_LACKING: usize = 32;
-/// So many are looked at in some milliseconds.
-const STRIPES_IN_A_TURN: usize = 4096;
 const FIRST_RETRY: Duration = Duration::from_millis(250);
 const LAST_RETRY: Duration = Duration::from_secs(4);
 
@@ -53,16 +52,6 @@ fn allowance(chore: Chore) -> (usize, usize) {
     }
 }
 
-/// At a start these are all of the peer's stripes, and the I/O thread must answer pings meanwhile.
-async fn in_turns(ids: &[StripeId], mut work: impl FnMut(&[StripeId])) {
-    for (turn, ids) in ids.chunks(STRIPES_IN_A_TURN).enumerate() {
-        if turn > 0 {
-            tokio::task::yield_now().await;
-        }
-        work(ids);
-    }
-}
-
 struct Task {
     chore: Chore,
     due: Instant,
@@ -74,6 +63,8 @@ struct Task {
     is_listed: bool,
     /// Of an `Acquire`: the day of the stripe's latest row. A stripe without times counts as the earliest.
     last_day: Option<i64>,
+    /// The stripe's, in the present view.
+    group: Option<GroupId>,
 }
 
 type Finished = (Vec<StripeId>, Result<(), ChoreError>);
@@ -205,7 +196,10 @@ impl Member {
             0 => self.view.stripes_concerning(self.peer.id()).map(|stripe| stripe.id).collect(),
             _ => self.view.stripes_changed_since(&earlier),
         };
-        in_turns(&changed, |changed| {
+        for (turn, changed) in changed.chunks(STRIPES_IN_A_TURN).enumerate() {
+            if turn > 0 {
+                tokio::task::yield_now().await;
+            }
             if (self.view.cell(), self.view.recovered_at()) == (earlier.cell(), earlier.recovered_at()) {
                 let store = &self.peer.0.store;
                 let gone =
@@ -214,8 +208,7 @@ impl Member {
                     .for_each(|stripe| store.note_deleted(stripe.name()));
             }
             self.peer.note_commits(&earlier, &self.view, changed);
-        })
-        .await;
+        }
         self.review_all(&changed).await;
         let salvage = |view: &View| {
             (
@@ -254,16 +247,17 @@ impl Member {
     }
 
     async fn review_all(&mut self, ids: &[StripeId]) {
-        in_turns(ids, |ids| ids.iter().for_each(|&id| self.review(id))).await;
+        in_turns(ids.iter().copied(), |id| self.review(id)).await;
     }
 
     fn review(&mut self, id: StripeId) {
         let chore =
             self.peer.chore(&self.view, id).or_else(|| self.is_outgrown(id).then_some(Chore::CloseEarly));
-        let summary = self.view.stripe(id).map(|stripe| stripe.summary);
+        let (summary, group) = self.view.stripe(id).map(|stripe| (stripe.summary, stripe.group)).unzip();
         let is_listed = summary.is_some();
         let is_same = |task: &Task| (Some(task.chore), task.is_listed) == (chore, is_listed);
-        if self.tasks.get(&id).is_some_and(|task| task.running || is_same(task)) {
+        if let Some(task) = self.tasks.get_mut(&id).filter(|task| task.running || is_same(task)) {
+            task.group = group;
             return;
         }
         self.tasks.remove(&id);
@@ -277,7 +271,8 @@ impl Member {
                 .filter(|_| chore == Chore::Acquire)
                 .map(|summary| summary.time.map_or(i64::MIN, |(_, last)| last.div_euclid(24 * HOUR)));
             let (retry, running) = (FIRST_RETRY, false);
-            self.tasks.insert(id, Task { chore, due, retry, running, to_hand_over, is_listed, last_day });
+            self.tasks
+                .insert(id, Task { chore, due, retry, running, to_hand_over, is_listed, last_day, group });
         }
     }
 
@@ -305,16 +300,18 @@ impl Member {
 
     fn line_up(&mut self, now: Instant) {
         let is_few = self.tasks.len() <= FEW_TASKS;
-        let mut due = Vec::new();
+        let (mut due, mut dangers) = (Vec::new(), BTreeMap::new());
         for (&id, task) in self.tasks.iter().filter(|(_, task)| !task.running && task.due <= now) {
             let (kind, most) = allowance(task.chore);
-            due.extend((!is_few || self.kinds[kind].0 < most).then_some((id, kind)));
+            if !is_few || self.kinds[kind].0 < most {
+                let danger = || self.view.danger(self.view.group(task.group?)?);
+                let danger = *dangers.entry(task.group).or_insert_with(danger);
+                due.push((danger, task.last_day.map(|day| (day, id)), Reverse(id), kind));
+            }
         }
-        due.sort_by_cached_key(|&(id, _)| {
-            (self.danger(id), self.tasks[&id].last_day.map(|day| (day, id)), Reverse(id))
-        });
+        due.sort_unstable();
         self.kinds.iter_mut().for_each(|(_, line)| line.clear());
-        due.into_iter().for_each(|(id, kind)| self.kinds[kind].1.push(id));
+        due.into_iter().for_each(|(.., Reverse(id), kind)| self.kinds[kind].1.push(id));
         self.lined_up = now;
     }
 
@@ -362,10 +359,6 @@ impl Member {
                 (arrivals, outcome)
             }));
         }
-    }
-
-    fn danger(&self, id: StripeId) -> Option<usize> {
-        self.view.danger(self.view.group(self.view.stripe(id)?.group)?)
     }
 
     /// If the same chore is still needed it waits, whether it failed or the view has yet to show its effect.
