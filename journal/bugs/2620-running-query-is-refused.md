@@ -1,26 +1,15 @@
 # 2620. On starved cores, a long query is ended halfway with `overloaded`
 
-**Open.** The [last check of version 4](../version-4-checked.md#the-final-run) found it, in `stopping`. An endless query had run for 6.5 s of its 8 s, beside one paused peer, when it got `overloaded`.
-Nothing else was asked then. No answer is wrong. But a query that has been let in should run on, and promise 24 says that it survives departures.
+**Fixed.** The [last check of version 4](../version-4-checked.md#the-final-run) found it, in `stopping`. An endless query had run for 6.5 s of its 8 s, beside one paused peer, when it got `overloaded`.
+Nothing else was asked then. With 13 s on 28 peers in two cells, version 3 ended none of 23 such queries so, and version 4 six of 18. In all three cases that had detailed logs, the round had gone to further relays.
 
-**It is probably new in version 4.** The same query had 13 s on 28 peers in two cells, with one member or two relays paused. Three or four such clusters shared eight cores of a crowded machine.
+**Cause.** `Watch::admit` took a first round for a new query even if it was repeated. A later relay then refused it for the queues that the query itself had filled, and a refusal is final.
 
-| binary | queries | ended with `overloaded`, after 9 to 13 s |
-| --- | ---: | ---: |
-| 80fad5c5, version 3 | 23 | 0 |
-| version 4 before the fix of [bug 2440](2440-ushers-added-a-round-trip.md) | 7 | 2 |
-| version 4 at daf9fa66 | 11 | 4 |
+A first attempt to force that filled the queues with other queries, and settled nothing. Freezing the relay of a lone endless query after 4.5 s ended it with `overloaded` in four of seven runs.
 
-So that fix is not the cause. With 8 s and two clusters, neither binary of version 4 showed it in five queries.
+**Fix.** A repeated round carries the query's present age. A relay does not refuse it if that is over twice the time within which the first relay could have.
+Letting every repeated round pass was rejected: under overload relays often stall, and new queries would get in that way.
 
-**Cause: not shown.** It was not memory in the two cases where refusals were counted. In all three cases that had detailed logs, the round had gone to further relays.
-`Watch::admit` takes a first round for a new query even if it `is_repeated`. A later relay may so refuse it for the queues that the query itself has filled, and `first_of` takes `Busy` as final.
-No log names that refusal, so retries that ran out are possible too. Version 3 has the same `admit`.
+**Cost.** A query whose first relay was silent for all that time, 0.4 to 4 s, is let in unweighed. Its tasks also queue by their true age. No message changes.
 
-An attempt to force it filled the queues with other queries, and then froze the feeders. It settled nothing: in four runs the queues twice never got long enough, once the query ran on, and once it was refused before any peer was frozen.
-
-**Left to try.** Log why a round fails. Let a repeated round pass `admit`, and measure what that costs under overload.
-
-**Meanwhile.** Send the query again, and leave the peers some processor time.
-
-**Test.** `overload/test_running_query_is_refused.py` shows it now and then.
+**Test.** `overload/test_query_outlasts_its_relay.py`. It replaces the first case, which showed the bug only now and then, and could also fail by [bug 85](85-seen-and-never-traced.md). That case passed six of six runs after the fix, on two cores of its own.
