@@ -6,6 +6,7 @@
 
 **Fix.** A derived index gives the table of each folded id, and the piles of each table (`records::volumes::index`). It packs 256 ids at a time, in as many bits each as their tables need.
 A peer also looks at its stripes 4,096 at a time, and answers pings in between. With 15,000 tables and 16,000 stripes, 14 peers on five cores served 13 s after a blackout, in a build with little optimization.
+With a year's 400,000 stripes in the catalog, and none of them on any disk, they served after 25 and 44 s, and not within 70 s when they got about one core in all. Status then took from 16 to over 30 s.
 
 The same mistake was looked for wherever work goes by tables or cohorts:
 
