@@ -6,6 +6,7 @@
 
 **Fix.** A derived index gives the table of each folded id, and the piles of each table (`records::volumes::index`). It packs 256 ids at a time, in as many bits each as their tables need.
 A peer also looks at its stripes 4,096 at a time, and answers pings in between. With 15,000 tables and 16,000 stripes, 14 peers on five cores served 13 s after a blackout, in a build with little optimization.
+With a year's 400,000 stripes in the catalog, and none of them on any disk, they served after 25 and 44 s, and not within 70 s when they got about one core in all. Status then took from 16 to over 30 s.
 
 The same mistake was looked for wherever work goes by tables or cohorts:
 
@@ -15,6 +16,8 @@ The same mistake was looked for wherever work goes by tables or cohorts:
 | planning moves after a death | a pass over all cohorts for each cohort, at each round | one for each home |
 | status, the last resort, and doing without a slow peer | a search for spares for each cohort | one for each placement (`records::by_placement`) |
 | an append that waits in a cell without spares | a pass over all cohorts at each look | none |
+| status, in a cell of many stripes | a pass over each peer's stripes, and over all that any lacks, on the I/O thread | in turns, and on the pool |
+| lining up the repairs of an emptied disk | a look-up of each stripe, again and again | none |
 | the reply to a retry | a pass over the table's stripes | only over those that are late enough |
 
 **What was weighed.** Carrying the table with each id would have changed some 60 callers, and a peer's disk names a stripe by its id alone. An index of the volumes' ranges of ids does nothing, since all tables' ids are interleaved.
