@@ -37,7 +37,9 @@ The interface says that `dir` holds all that a peer stores, and that a restored 
 | Suspend the backup's tokens until an administrator confirms them | Every producer and dashboard would fail after every restore. Some administrator's token must work to confirm them, and that is the worst one to get back |
 | **Keep `revocations/` when the directories are emptied** | Chosen. Each proof is a file, so the directory merges with the backup's. The first leader asks the voters, and revokes in the entry that ends the restore |
 
+At first a peer that the restore had left out brought its proofs along too. The interface allows four such peers and still says that revocations are undone, so it now sets them aside with its catalog.
+
 ## Cost
 
 A proof has five certificates and signatures, about 2.5 KB, on each peer's disk and in its memory. A peer keeps the latest 8,192.
-`token revoke` takes three more rounds of calls and one sync at each arbiter. It can answer `no_quorum` though the token is revoked, if most arbiters fall silent just then.
+`token revoke` takes three more rounds of calls and one sync at each arbiter. With 30 peers on two crowded cores, its median went from 0.06 to 0.31 s, in one run of 60 each. It can answer `no_quorum` though the token is revoked, if most arbiters fall silent just then.

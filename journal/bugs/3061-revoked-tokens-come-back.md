@@ -8,18 +8,18 @@ And a directory that had `restore` and no copy kept the abandoned history's list
 **Cause.** A peer had nothing but its word for a revocation. The leader took that for a while, which was too long against a thief and too short for a late peer.
 
 **Fix.** Five peers sign each revocation, and every peer keeps that proof (`catalog::revocations`, [the design](../proofs-of-revocations.md)). It is answered once most arbiters have it.
-One holder has it repeated at any later time, after a restore too, and the leader takes no revocation from a peer without one. The manual's restore keeps `revocations/`.
+One holder has it repeated at any later time, also after `restore` on its directory, and the leader takes no revocation from a peer without one. The manual's restore keeps `revocations/`.
 The abandoned list is replaced at the first view ([the present history](../present-history.md)).
 
 **Cost.** About 2.5 KB for each revocation on every peer, two new requests, and three more rounds of calls in `token revoke`. All of it waits until version 5 is final.
 A peer that heard of a revocation, and died before it had the proof, no longer counts by itself.
 
-**What is left.** A restore after which no directory has its `revocations/` undoes the revocations since the backup.
+**What is left.** A restore in which no restored directory keeps its `revocations/` undoes the revocations since the backup.
 
 No fix can exist within the interface. Take two histories from one backup, in one of which a token is revoked. `dir` holds all that a peer stores, so once every directory has gone back, all peers have the same bytes in both.
 In the history without the revocation the cluster must answer as the backup did, so it takes the token in both. Only the operator can carry the news across, and keeping that directory is how.
 
 **Meanwhile.** Keep `revocations/`, and check `shardcount token list` after a restore.
 
-**Tests.** `recovery/test_proofs_of_revocations.py`, `golden/test_revocations_before_finalize.py`, and one each in `recovery/test_restore_command.py` and `recovery/test_recover_after_a_restore.py`.
-`test_a_token_stays_revoked_after_a_restore` in the last file is expected to fail.
+**Tests.** `recovery/test_proofs_of_revocations.py`, `golden/test_revocations_before_finalize.py`, and one in `recovery/test_recover_after_a_restore.py`.
+`test_a_token_stays_revoked_after_a_restore` in that file is expected to fail.

@@ -1,6 +1,7 @@
 //! The proofs that one peer holds, and their files.
 //!
-//! Each has a file of its own, so the directory of a later time can be laid over a backup's. No restore sets it aside.
+//! Each has a file of its own, so the directory of a later time can be laid over a backup's.
+//! `restore` leaves it as the operator has put it. A peer that a restore left out sets it aside.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;

@@ -11,7 +11,7 @@ use crate::access::REVOKED_FILE;
 
 pub(super) const FILE: Kind<Saved> = Kind::first("restore/incarnation", 23);
 /// The directories whose files speak of the catalog's history. Fragments are named by their contents, and may still be of use.
-const OF_THE_HISTORY: [&str; 2] = ["catalog", "recovery"];
+const OF_THE_HISTORY: [&str; 3] = ["catalog", "recovery", "revocations"];
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Saved {
