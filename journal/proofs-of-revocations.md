@@ -26,6 +26,7 @@ They were argued, and only the chosen one was built.
 - **A revoked signer no longer counts,** or five old thefts and one new one could forge a proof. Holders then gather fresh signatures.
 - **A peer's revocation is bound to the incarnation,** and is still repeated only after a `recover`. A backup may need the fragments of peers that were revoked since.
 - **Which administrator stays** when a backup has only revoked ones. At first it was the last in the order of fingerprints. Writing the test showed what that does: `root` was revoked again, a dismissed administrator stayed, and the operator was locked out. Now `root` stays, or else all do, until there is a new one.
+  An independent tester then found that `recover` made no such exception, so nobody could run it meanwhile. It now spares the same tokens, unless a peer's later list lacks them: that peer knows the heir.
 
 ## A restore
 

@@ -21,5 +21,5 @@ In the history without the revocation the cluster must answer as the backup did,
 
 **Meanwhile.** Keep `revocations/`, and check `shardcount token list` after a restore.
 
-**Tests.** `recovery/test_proofs_of_revocations.py`, `golden/test_revocations_before_finalize.py`, and one in `recovery/test_recover_after_a_restore.py`.
+**Tests.** `recovery/test_proofs_of_revocations.py`, `recovery/test_recover_by_the_last_administrator.py`, `golden/test_revocations_before_finalize.py`, and one in `recovery/test_recover_after_a_restore.py`.
 `test_a_token_stays_revoked_after_a_restore` in that file is expected to fail.

@@ -60,6 +60,25 @@ impl Recovery {
         self.believed(revoked).await
     }
 
+    /// A proof may be of an administrator whom the catalog has kept since a restore, for want of another. That one stays, unless
+    /// a later list lacks it too. Such a list has the heir, who can recover at that peer.
+    async fn proven_revoked(
+        &self,
+        valid_at: Snapshot,
+        access: &Access,
+        peers: Vec<PeerId>,
+    ) -> BTreeSet<Author> {
+        let asked = self.and_connected(peers.iter().copied()).collect();
+        let proven = self.revocations.among(access, asked, usize::MAX).await;
+        let (mut revoked, spared): (BTreeSet<_>, BTreeSet<_>) =
+            proven.into_iter().partition(|&token| self.revocations.due_repetition(access, token).is_some());
+        if !spared.is_empty() {
+            revoked
+                .extend(self.revoked_since(valid_at, access, peers.into_iter()).await.intersection(&spared));
+        }
+        revoked
+    }
+
     /// The tokens of `state`, or this peer's own if those are later, less all that any of `peers` knows to be revoked.
     pub(super) async fn surviving_access(
         &self,
@@ -75,7 +94,7 @@ impl Recovery {
             valid_at = own.snapshot;
         }
         let revoked = match state.common.gate.floor >= format::V5 {
-            true => self.revocations.among(&access, self.and_connected(peers).collect(), usize::MAX).await,
+            true => self.proven_revoked(valid_at, &access, peers.collect()).await,
             false => self.revoked_since(valid_at, &access, peers).await,
         };
         access.revoke_all(&revoked);
