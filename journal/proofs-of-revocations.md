@@ -26,6 +26,7 @@ They were argued, and only the chosen one was built.
 - **A revoked signer no longer counts,** or five old thefts and one new one could forge a proof. Holders then gather fresh signatures.
 - **A peer's revocation is bound to the incarnation,** and is still repeated only after a `recover`. A backup may need the fragments of peers that were revoked since.
 - **Which administrator stays** when a backup has only revoked ones. At first it was the last in the order of fingerprints. Writing the test showed what that does: `root` was revoked again, a dismissed administrator stayed, and the operator was locked out. Now `root` stays, or else all do, until there is a new one.
+  An independent tester then found that `recover` made no such exception, so nobody could run it meanwhile. It now spares the same tokens, unless a peer's later list lacks them: that peer knows the heir.
 
 ## A restore
 
@@ -37,7 +38,9 @@ The interface says that `dir` holds all that a peer stores, and that a restored 
 | Suspend the backup's tokens until an administrator confirms them | Every producer and dashboard would fail after every restore. Some administrator's token must work to confirm them, and that is the worst one to get back |
 | **Keep `revocations/` when the directories are emptied** | Chosen. Each proof is a file, so the directory merges with the backup's. The first leader asks the voters, and revokes in the entry that ends the restore |
 
+At first a peer that the restore had left out brought its proofs along too. The interface allows four such peers and still says that revocations are undone, so it now sets them aside with its catalog.
+
 ## Cost
 
 A proof has five certificates and signatures, about 2.5 KB, on each peer's disk and in its memory. A peer keeps the latest 8,192.
-`token revoke` takes three more rounds of calls and one sync at each arbiter. It can answer `no_quorum` though the token is revoked, if most arbiters fall silent just then.
+`token revoke` takes three more rounds of calls and one sync at each arbiter. With 30 peers on two crowded cores, its median went from 0.06 to 0.31 s, in one run of 60 each. It can answer `no_quorum` though the token is revoked, if most arbiters fall silent just then.
