@@ -147,12 +147,22 @@ def test_two_uses_of_one_parameter(both, zone):
     assert differences(both, zone, random.Random(1).sample(statements, min(PAIRS, len(statements)))) == {}
 
 
-@pytest.mark.parametrize(("zone", "sent"), [("Asia/Tokyo", b"2026-10-25 +09"), ("America/New_York", b"2026-10-25 02:30:00+00")])
-def test_the_day_of_an_instant_that_was_not_described(both, zone, sent):
-    """Bug 3360. The first is how JDBC sends a date."""
+@pytest.mark.parametrize(("zone", "sent"), [
+    ("Asia/Tokyo", "2026-10-25 +09"),
+    ("America/New_York", "2026-10-25 02:30:00+00"),
+    ("America/New_York", "2026-10-25T00:00:00.000Z"),
+    ("America/New_York", "2026-10-25 23:30:00"),
+    ("UTC", "2026-10-25T23:30:00-04:00"),
+])
+def test_the_day_of_a_parameter_and_of_a_string(both, zone, sent):
+    """Bug 3360. A parameter is an instant, and a string has the day that is written. The first is how JDBC sends a date."""
     for session in both:
         session.execute(f"SET TIME ZONE '{zone}'")
-    ours, theirs = (session.pgconn.exec_params(b"SELECT date($1)::TEXT", [sent]).get_value(0, 0) for session in both)
+    written = f"SELECT date('{sent}')::TEXT, date(said)::TEXT FROM (VALUES ('{sent}'::VARCHAR)) AS v (said)"
+    ours, theirs = (
+        (session.pgconn.exec_params(b"SELECT date($1)::TEXT", [sent.encode()]).get_value(0, 0), session.execute(written).fetchall())
+        for session in both
+    )
     assert ours == theirs
 
 

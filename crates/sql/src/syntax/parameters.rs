@@ -45,7 +45,11 @@ pub(super) fn fill(mut written: Vec<TokenWithSpan>, parameters: &[Parameter]) ->
                 filled.arrays.insert(place);
                 filled.array(next, &parameters[place], cast)?;
             }
-            Some(place) => filled.scalar(next, parameters[place].ty.as_deref(), &parameters[place].value)?,
+            Some(place) => {
+                let Parameter { ty, value } = &parameters[place];
+                let is_instant = matches!(value, Value::Text(_)) && filled.is_all_of_date(rest);
+                filled.scalar(next, ty.as_deref().or(is_instant.then_some("TIMESTAMPTZ")), value)?
+            }
             // An array that is written as a string is read as one that is sent as a string.
             None if let Token::SingleQuotedString(text) = &next.token
                 && text.starts_with('{')
@@ -84,6 +88,14 @@ impl Filled {
     fn awaits_array(&self) -> bool {
         matches!(&self.tokens[..], [.., word, open]
             if open.token == Token::LParen && is_keyword(&word.token, &[Keyword::ANY, Keyword::ALL]))
+    }
+
+    /// Whether the value before `rest` is the argument of `date`. That reads a parameter as an instant, and a string as a date.
+    fn is_all_of_date(&self, rest: &[TokenWithSpan]) -> bool {
+        let open = self.tokens.iter().rev().take_while(|it| it.token == Token::LParen).count();
+        let closed = rest.iter().take(open).take_while(|it| it.token == Token::RParen).count();
+        let name = self.tokens.iter().nth_back(open);
+        open > 0 && closed == open && name.is_some_and(|it| is_keyword(&it.token, &[Keyword::DATE]))
     }
 
     fn push(&mut self, span: Span, tokens: impl IntoIterator<Item = Token>) {

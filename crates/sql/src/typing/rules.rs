@@ -451,6 +451,10 @@ impl Typer<'_> {
             // It is not folded, since `IN` may yet cast its fields.
             (ROW, _) => return Ok(Expr::ScalarFunction(call)),
             ("current_date", []) => return self.cast(self.now()?, &DataType::Date32),
+            // As in PostgreSQL, it is a cast of a string. A parameter has been made an instant by now.
+            ("date", [text]) if self.type_of(text)?.is_string() => {
+                return self.cast(take(text), &DataType::Date32);
+            }
             // Where two spellings are alike they are bound alike, so that a key or a rollup of one serves the other.
             ("extract", [field, _]) if !has_fraction(field) => {
                 call.func = built_in("date_part").clone().into()

@@ -195,7 +195,6 @@ impl Typer<'_> {
             {
                 both.iter_mut().try_for_each(|time| change(time, Self::clock_at))?
             }
-            ("date", [time]) if is(time, DataType::is_string) => change(time, Self::clock_at)?,
             ("date", [time]) => change(time, Self::clock)?,
             ("to_char", [time, _]) if is(time, is_open) => change(time, Self::clock_at)?,
             ("date_part" | "extract", [_, time]) if is(time, DataType::is_string) => {
