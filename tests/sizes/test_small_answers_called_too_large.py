@@ -15,19 +15,21 @@ PATIENT = {"timeout_ms": 85_000}
 
 
 def test_a_top_k_over_one_large_append(start_cluster):
-    """Bug 3045. The append is 51 MiB of Parquet, and 92 MiB decoded. Its stripe is asked in sections, which have each row once."""
+    """Bug 3045. The append is 51 MiB of Parquet, and 92 MiB decoded. Its stripe is asked in sections, which have each row once:
+    the winner has every hundredth."""
     cluster, draw, count = start_cluster(), np.random.default_rng(1), 4_000_000
     flows = pa.table({
         "ts": pa.array(START + np.arange(count) * 1000, pa.timestamp("us")),
         "src": np.where(np.arange(count) % 100, draw.integers(1, 2**31, count), 0).astype(np.int32),
-        "bytes": draw.lognormal(7, 2, count).astype(np.int32),
+        "bytes": np.where(np.arange(count) == count - 100, 2**31 - 1, draw.lognormal(7, 2, count)).astype(np.int32),
         "rtt": draw.integers(1, 2000, count) / 10,
     })
     cluster.ask("CREATE TABLE t (ts TIMESTAMP NOT NULL, src INT NOT NULL, bytes INT NOT NULL, rtt DOUBLE NOT NULL, "
                 "FAMILY (ts), FAMILY (src), FAMILY (bytes, rtt))")
     pq.write_table(flows, body := io.BytesIO())
     cluster.deliver("t", body.getvalue(), PARQUET)
-    groups = "SELECT src, count(*), sum(bytes), avg(rtt), stddev(rtt), stddev(bytes) FROM t {} GROUP BY 1 ORDER BY 3 DESC, 1 LIMIT 3"
+    # No screen spares a top by a maximum the groups of rare keys.
+    groups = "SELECT src, count(*), sum(bytes), max(bytes), avg(rtt), stddev(rtt), stddev(bytes) FROM t {} GROUP BY 1 ORDER BY 4 DESC, 1 LIMIT 3"
 
     def check(sql):
         expected = duckdb.from_arrow(flows).query("t", sql).fetchall()
