@@ -103,3 +103,7 @@ Only refusing appends would bound that where no other peer can take the member's
 If a query's keys are cheap and its measures take seconds for each task, the keys are scanned about twice. Where a memo has made them cheap, the whole query was a third to two thirds slower than without memos ([the runs](../steady-tests.md#a-long-query-whose-first-pass-became-cheap)). The answers were right.
 It is not the hedges: with them off, each row was scanned 3.34 times against 2.13. A step that proves lengthy fails its whole task (`member::pace`), whose chunks then begin at the first step.
 Asking only that step in chunks would end it, and needs a lead that can cut a step's rows and numbers by stripe. `tests/test_costly_measure.py` shows it.
+
+## A lone query that was called overloaded
+
+A lone `HAVING` over 3 million keys with seven aggregates got `overloaded` in 4 of 16 tries, on a machine with five times as much work as cores. An independent tester of queries saw it before [2620](2620-running-query-is-refused.md) was fixed, and it may be that bug.
