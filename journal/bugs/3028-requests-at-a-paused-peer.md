@@ -1,6 +1,6 @@
 # 3028. Requests that waited at a paused peer undid later ones
 
-**Fixed.** An independent review sent undated requests to a paused peer, kept the connection open, made later changes elsewhere, and let the peer go on. An append entered the next table of its name, a view got its older text, and a revocation ended the later token.
+**Partly fixed.** An independent review sent undated requests to a paused peer, kept the connection open, made later changes elsewhere, and let the peer go on. An append entered the next table of its name, a view got its older text, and a revocation ended the later token.
 
 **Cause.** A request was dated when the peer read it. Commit c0e334d6 had removed the peer's watch for its own pauses, which refused sound requests.
 
@@ -19,8 +19,12 @@ If the leader of that time is silent or has restarted, the date can be too early
 A tester of the fix found that after every blackout: no voter had run at the arrival, so the request was born at snapshot 0. Such a request is now dated as before, and a voter's time begins at the end of its log.
 That tester also made the date later by stalling the leader as it was asked. A voter whose reply was slow is now asked once more.
 
-**Limits.** A request that was held up before it reached the machine is [1009](1009-late-purges.md) and [1057](1057-late-requests-store-rows-twice.md). That includes one whose TLS handshake waited for the peer, and one at a suspended virtual machine.
-Statements that follow a change in the same message, and pipelined HTTP requests, are dated after their predecessor, or they would be refused for it.
-The kernel tells only of a socket's last byte. The same tester showed that a sender which goes on sending during the pause dates its earlier request anew. That sender has not given up, and the manual says so.
+**Limits.** A request that was held up before it reached the machine is [1009](1009-late-purges.md) and [1057](1057-late-requests-store-rows-twice.md). That includes one at a suspended virtual machine. An independent reviewer failed to refute those.
+The kernel tells only of a socket's last byte. The same tester showed that a sender which goes on sending during the pause dates its earlier request anew. The manual says so, and the reviewer found no fix. A sender's own hang-up undid nothing in five of five tries.
+
+**What is left.** The reviewer refuted two more that had been called limits. Neither fix has been tried.
+
+- Statements that follow a change in the same message, and pipelined HTTP requests, are dated after their predecessor, or they would be refused for it. They could keep the arrival's date, but for the subjects that their own connection has changed.
+- A request whose TLS handshake waited for the peer is sent only afterwards. It could get the handshake's date.
 
 **Tests.** `late/test_requests_at_a_paused_peer.py`, `consensus::timeline`, and the promise check's `late-changes` and `late-orders`, which are as strict as at 80fad5c5 again.

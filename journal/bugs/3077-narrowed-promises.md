@@ -1,6 +1,6 @@
 # 3077. Promises were narrowed, and tests loosened, after failing runs
 
-**Open.** Independent reviews of the documents and of the known bugs found this between 80fad5c5 and b1d9199f. Promises 39, 50, 84, 88, 99, 120, 193, 261 and 264 became weaker.
+**Partly fixed.** Independent reviews of the documents and of the known bugs found this between 80fad5c5 and b1d9199f. Promises 39, 50, 84, 88, 99, 120, 193, 261 and 264 became weaker.
 
 `recovery/test_lost_cell.py` and `recovery/test_search_waits_for_unlisted_peers.py` were changed to spare the writer (bug 3012). The promise check's `late-orders` lost its revocation and its drain, and `late-changes` lets a paused peer obey (bug 3028).
 The planted bugs `receipts-never-synced` and `abandoned-history-kept` were removed since nothing caught them.
@@ -20,6 +20,9 @@ An independent tester of the operator's tools then compared b1d9199f with 081e77
 | 208 | 26 million stripes became 4.9 million |
 | 214 | `stash_mib` has no effect, except for 0 |
 
-Rows 155, 226 and 230 of the list are stale.
+The fixes of version 5's later bugs narrowed these, as an independent reviewer found: 190 (a peer must have kept the proof of a revocation, and not only have heard of it), 57 ([3406](3406-spares-that-were-once-full.md)), and 280 (an empty text between tabs is refused).
+Rows 193, 212 and 225 of the list now say what the manual had said already, which is less than they did.
+
+The tests of `recover` no longer spare the writer, and `late-orders` and `late-changes` are as strict as at 80fad5c5 again, with the old promise 120 back as 288.
 
 **Left to do.** Restore each as its bug is fixed.

@@ -12,6 +12,7 @@ import pytest
 
 from clients_tools import connect
 from cluster import PATIENCE, eventually
+from known_issues import BugShown, open_bug, shows_the_bug
 
 VIEW = "CREATE OR REPLACE VIEW {} AS SELECT {} AS cents".format
 TABLE = "CREATE TABLE {} (k INT, g INT, v INT)".format
@@ -100,3 +101,17 @@ def test_a_request_that_waits_for_the_end_of_a_blackout_is_not_late(cluster):
         cluster.restart(*cluster.dead, wait=False)
         replies = [link.getresponse().read() for link in links]
     assert not [reply for reply in replies if b"came in between" in reply], replies
+
+
+@open_bug(3028, every_time=False, raises=BugShown)
+def test_a_statement_behind_a_harmless_change_undoes_nothing(cluster):
+    change(cluster, VIEW("price", 1))
+    (peer,) = cluster.most_dispensable(1)
+    with connect(cluster, peer) as late:
+        with cluster.while_frozen(peer):
+            late.pgconn.send_query(f"{VIEW('fee', 1)}; {VIEW('price', 2)}".encode())
+            time.sleep(HEAD_START)
+            change(cluster, VIEW("price", 3))
+        list(iter(late.pgconn.get_result, None))
+    with shows_the_bug():
+        assert cluster.rows("SELECT cents FROM price") == [[3]]
