@@ -12,7 +12,7 @@ use catalog::View;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use layout::{HOUR, StripeId};
+use layout::{GroupId, HOUR, StripeId};
 use recovery::Standing;
 use tokio::time::{Instant, sleep_until};
 
@@ -21,6 +21,7 @@ use super::intake::{Gaps, Known};
 use super::perform::{ChoreError, REPAIRS_AT_ONCE};
 use super::staged::Abandoned;
 use crate::Peer;
+use crate::turns::{STRIPES_IN_A_TURN, in_turns};
 
 /// Views change with every commit, and are looked at no more often than this.
 const PACE: Duration = Duration::from_millis(30);
@@ -62,6 +63,8 @@ struct Task {
     is_listed: bool,
     /// Of an `Acquire`: the day of the stripe's latest row. A stripe without times counts as the earliest.
     last_day: Option<i64>,
+    /// The stripe's, in the present view.
+    group: Option<GroupId>,
 }
 
 type Finished = (Vec<StripeId>, Result<(), ChoreError>);
@@ -106,8 +109,8 @@ impl Member {
                 biased;
                 () = sleep_until(tick) => {
                     tick = self.peer.0.host.next_tick();
-                    self.follow();
-                    self.review_newcomers();
+                    self.follow().await;
+                    self.review_newcomers().await;
                     self.end_lingering();
                     self.peer.0.net.set_refilling(self.last_day_lacking());
                     self.peer.drop_doomed(&self.view);
@@ -119,7 +122,7 @@ impl Member {
                     }
                 }
                 () = &mut settling, if !is_settled => {
-                    self.follow();
+                    self.follow().await;
                     is_settled = true;
                 }
                 Ok(()) = misses.changed() => {
@@ -135,7 +138,7 @@ impl Member {
                 }
                 Ok(()) = damage.changed() => {
                     damaged = *damage.borrow_and_update();
-                    self.review_damage();
+                    self.review_damage().await;
                     // It may be the whole disk.
                     if looking.is_empty() {
                         looking.push(store.notice_missing());
@@ -143,7 +146,7 @@ impl Member {
                 }
                 Ok(()) = new_view => {
                     looked = Instant::now();
-                    self.follow();
+                    self.follow().await;
                     if warming.is_empty() {
                         warming.push(store.warm());
                     }
@@ -184,7 +187,7 @@ impl Member {
     }
 
     /// Moves to the newest view. This joins every committed piece to its stripe.
-    pub fn follow(&mut self) {
+    pub async fn follow(&mut self) {
         let earlier = std::mem::replace(&mut self.view, self.peer.0.catalog.view());
         if self.view.recovered_at() != earlier.recovered_at() {
             self.peer.0.forgotten_slots.lock().extend(self.view.forgotten_since(&earlier, self.peer.id()));
@@ -193,13 +196,20 @@ impl Member {
             0 => self.view.stripes_concerning(self.peer.id()).map(|stripe| stripe.id).collect(),
             _ => self.view.stripes_changed_since(&earlier),
         };
-        if (self.view.cell(), self.view.recovered_at()) == (earlier.cell(), earlier.recovered_at()) {
-            let store = &self.peer.0.store;
-            let gone = changed.iter().filter(|&&id| store.has_any_of(id) && self.view.stripe(id).is_none());
-            gone.filter_map(|&id| earlier.stripe(id)).for_each(|stripe| store.note_deleted(stripe.name()));
+        for (turn, changed) in changed.chunks(STRIPES_IN_A_TURN).enumerate() {
+            if turn > 0 {
+                tokio::task::yield_now().await;
+            }
+            if (self.view.cell(), self.view.recovered_at()) == (earlier.cell(), earlier.recovered_at()) {
+                let store = &self.peer.0.store;
+                let gone =
+                    changed.iter().filter(|&&id| store.has_any_of(id) && self.view.stripe(id).is_none());
+                gone.filter_map(|&id| earlier.stripe(id))
+                    .for_each(|stripe| store.note_deleted(stripe.name()));
+            }
+            self.peer.note_commits(&earlier, &self.view, changed);
         }
-        self.peer.note_commits(&earlier, &self.view, &changed);
-        changed.into_iter().for_each(|stripe| self.review(stripe));
+        self.review_all(&changed).await;
         let salvage = |view: &View| {
             (
                 view.salvage().map(|salvage| salvage.since),
@@ -213,36 +223,41 @@ impl Member {
             || stood != self.standing
             || salvage(&earlier) != salvage(&self.view)
         {
-            self.review_store();
+            self.review_store().await;
         }
     }
 
     /// A reader may join pieces, or another peer hand a fragment over, just as the stripe goes. No later view speaks of it.
-    fn review_newcomers(&mut self) {
+    async fn review_newcomers(&mut self) {
         if self.view.snapshot().0 > 0 {
-            self.peer.0.store.take_newcomers().into_iter().for_each(|stripe| self.review(stripe));
+            self.review_all(&Vec::from_iter(self.peer.0.store.take_newcomers())).await;
         }
     }
 
     /// A reader may have joined pieces by a newer view, to a stripe that this loop's view does not have yet.
-    pub fn review_damage(&mut self) {
-        self.follow();
-        self.review_store();
+    pub async fn review_damage(&mut self) {
+        self.follow().await;
+        self.review_store().await;
     }
 
-    fn review_store(&mut self) {
+    async fn review_store(&mut self) {
         if self.view.snapshot().0 > 0 {
-            self.peer.0.store.stripes().into_iter().for_each(|stripe| self.review(stripe));
+            self.review_all(&Vec::from_iter(self.peer.0.store.stripes())).await;
         }
+    }
+
+    async fn review_all(&mut self, ids: &[StripeId]) {
+        in_turns(ids.iter().copied(), |id| self.review(id)).await;
     }
 
     fn review(&mut self, id: StripeId) {
         let chore =
             self.peer.chore(&self.view, id).or_else(|| self.is_outgrown(id).then_some(Chore::CloseEarly));
-        let summary = self.view.stripe(id).map(|stripe| stripe.summary);
+        let (summary, group) = self.view.stripe(id).map(|stripe| (stripe.summary, stripe.group)).unzip();
         let is_listed = summary.is_some();
         let is_same = |task: &Task| (Some(task.chore), task.is_listed) == (chore, is_listed);
-        if self.tasks.get(&id).is_some_and(|task| task.running || is_same(task)) {
+        if let Some(task) = self.tasks.get_mut(&id).filter(|task| task.running || is_same(task)) {
+            task.group = group;
             return;
         }
         self.tasks.remove(&id);
@@ -256,7 +271,8 @@ impl Member {
                 .filter(|_| chore == Chore::Acquire)
                 .map(|summary| summary.time.map_or(i64::MIN, |(_, last)| last.div_euclid(24 * HOUR)));
             let (retry, running) = (FIRST_RETRY, false);
-            self.tasks.insert(id, Task { chore, due, retry, running, to_hand_over, is_listed, last_day });
+            self.tasks
+                .insert(id, Task { chore, due, retry, running, to_hand_over, is_listed, last_day, group });
         }
     }
 
@@ -284,16 +300,18 @@ impl Member {
 
     fn line_up(&mut self, now: Instant) {
         let is_few = self.tasks.len() <= FEW_TASKS;
-        let mut due = Vec::new();
+        let (mut due, mut dangers) = (Vec::new(), BTreeMap::new());
         for (&id, task) in self.tasks.iter().filter(|(_, task)| !task.running && task.due <= now) {
             let (kind, most) = allowance(task.chore);
-            due.extend((!is_few || self.kinds[kind].0 < most).then_some((id, kind)));
+            if !is_few || self.kinds[kind].0 < most {
+                let danger = || self.view.danger(self.view.group(task.group?)?);
+                let danger = *dangers.entry(task.group).or_insert_with(danger);
+                due.push((danger, task.last_day.map(|day| (day, id)), Reverse(id), kind));
+            }
         }
-        due.sort_by_cached_key(|&(id, _)| {
-            (self.danger(id), self.tasks[&id].last_day.map(|day| (day, id)), Reverse(id))
-        });
+        due.sort_unstable();
         self.kinds.iter_mut().for_each(|(_, line)| line.clear());
-        due.into_iter().for_each(|(id, kind)| self.kinds[kind].1.push(id));
+        due.into_iter().for_each(|(.., Reverse(id), kind)| self.kinds[kind].1.push(id));
         self.lined_up = now;
     }
 
@@ -341,10 +359,6 @@ impl Member {
                 (arrivals, outcome)
             }));
         }
-    }
-
-    fn danger(&self, id: StripeId) -> Option<usize> {
-        self.view.danger(self.view.group(self.view.stripe(id)?.group)?)
     }
 
     /// If the same chore is still needed it waits, whether it failed or the view has yet to show its effect.
