@@ -1,6 +1,6 @@
 # 3025. Flows' sums were wrong, and no loss was counted
 
-**Fixed.** An independent review of the known issues, and a tester who tried the standards' forms, found these.
+**Partly fixed.** An independent review of the known issues, and a tester who tried the standards' forms, found these.
 
 | how it showed | cause | fix |
 | --- | --- | --- |
@@ -26,6 +26,9 @@ A tester of this fix found that it took a rest for a fall once the earlier end h
 Across listeners or restarts a port says nothing, since an exporter has another socket there. So two probes with one source id and the very same start then pass for one flow, or leave a sum too high if each has several ends there.
 
 **A selector that was never announced** passed for a filter, so a sequence of 1 in 10 and a lost 1 in 1,000 counted 1 in 10. RFC 5476 has every selector announced, so filters are now remembered, of packets and of flows, and such a sequence has no rate.
+
+**What is left.** These were first written down as a limit, and a second reader refuted that. An end that repeats an idle end of the same stream, with the same times and totals, counts again. So do ends under a second apart at two listeners, even if their totals differ.
+Two probes with one source id can be misjudged across listeners, as above. A hash of the exporter's stream in the note could tell a repeat from another probe. That has not been tried.
 
 Wraps were mended with [1709](1709-a-total-of-four-bytes-wraps.md).
 

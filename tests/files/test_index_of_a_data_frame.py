@@ -6,7 +6,8 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 
-from cluster import PARQUET, refused
+from cluster import PARQUET, Refused, refused
+from known_issues import BugShown, open_bug, shows_the_bug
 
 NUMBERS = itertools.count()
 STREAM = "application/vnd.apache.arrow.stream"
@@ -60,3 +61,16 @@ def test_a_part_of_a_frame_is_refused_unless_its_index_is_ignored(cluster, tmp_p
     assert ids(cluster, table) == []
     cluster.command("load", table, file, "--ignore", "switch_id")
     assert ids(cluster, table) == [None, None]
+
+
+@open_bug(3305, raises=BugShown)
+def test_a_frame_that_pyarrow_has_sorted_keeps_its_ids_or_is_refused(cluster, tmp_path):
+    cluster.ask("CREATE LOOKUP TABLE sorted_switches (switch_id INT, name VARCHAR, ports INT)")
+    try:
+        cluster.deliver("sorted_switches", written(switches().sort_by("ports"), tmp_path / "a.parquet").read_bytes(), PARQUET)
+    except Refused as refusal:
+        if refusal.code != "bad_rows":
+            raise
+    stored = cluster.rows("SELECT count(*), min(switch_id) FROM sorted_switches WHERE name = 'north'")
+    with shows_the_bug():
+        assert stored in ([[0, None]], [[1, 30]])

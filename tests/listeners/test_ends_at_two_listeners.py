@@ -2,6 +2,7 @@
 import socket
 
 from cluster import eventually
+from known_issues import BugShown, open_bug, shows_the_bug
 from listeners.datagrams import NOW, SRC_PORT, flows
 from listeners.test_totals_that_wrap import ENDED, GB
 from listeners.test_totals_that_wrap import report as narrow_report
@@ -47,6 +48,20 @@ def test_what_one_listener_has_settled_stands(cluster):
         await_rows(listener, 16)
     sums = [[1, 6 * GB], [2, 1700], [3, 6 * GB], [4, 1500]]
     eventually(lambda: listener.rows(SUMS) == sums, f"the sums {sums}")
+
+
+@open_bug(3025, raises=BugShown)
+def test_an_idle_end_that_its_exporter_reports_again_counts_once(cluster):
+    """Port 2 shows that the sweep has come."""
+    with two_listeners(cluster) as (listener, send_to_other), listener.senders(["127.0.0.1"]) as [probe]:
+        for n, record in enumerate([report(1, 1, 1000, IDLE), report(1, 1, 1000, CLOSED), report(2, 1, 1000, IDLE)]):
+            probe(flows(10, record, sequence=n))
+        await_rows(listener, 3)
+        send_to_other(flows(10, report(2, 9, 1500, CLOSED)))
+    eventually(lambda: [2, 1500] in listener.rows(SUMS), "the sweep")
+    sums = listener.rows(SUMS)
+    with shows_the_bug():
+        assert sums == [[1, 1000], [2, 1500]]
 
 
 def test_wraps_are_added_though_a_field_replaces_the_start(cluster):
