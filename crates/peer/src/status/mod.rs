@@ -198,7 +198,10 @@ impl Peer {
     }
 
     async fn survey(&self, view: &View) -> Survey {
-        let holders = self.ask_holders(view).await;
+        self.reckon(view, self.ask_holders(view).await, Self::survey_by).await.1
+    }
+
+    fn survey_by(view: &View, holders: &holders::Holders) -> Survey {
         let silent =
             view.peers_of(view.cell()).map(|peer| peer.id).filter(|&id| !holders.answered(id)).collect();
         let leaving = view.peers_of(view.cell()).filter(|peer| !peer.up || peer.draining);
@@ -227,14 +230,13 @@ impl Peer {
             let stripe = view.stripe(id).expect("it was found in this view");
             count_losses(&stripe, 1, untold[&group], untold[&group].union(slots));
         }
+        let mut is_stranded = catalog::by_placement(|stripe| {
+            view.is_stranded(stripe, &leaving) && view.last_resort(stripe, &leaving, |_| true).is_none()
+        });
         for cohort in view.cohorts() {
             let count = cohort.tally.stripes;
             stripes.total += count;
-            let sample = cohort.sample();
-            if view.is_stranded(&sample, &leaving) && view.last_resort(&sample, &leaving, |_| true).is_none()
-            {
-                stripes.stranded += count;
-            }
+            stripes.stranded += usize::from(is_stranded(cohort)) * count;
             stripes.degraded += usize::from(fragile.contains(&cohort.group)) * count;
             stripes.crowded += usize::from(crowded.contains(&cohort.group)) * count;
         }
@@ -254,7 +256,7 @@ impl Peer {
             groups,
             stripes,
             pending_rollups,
-            repairs: Repairs::of(view, &holders),
+            repairs: Repairs::of(view, holders),
             trash: trash::Tally::of(view),
         }
     }
