@@ -25,6 +25,8 @@ Left to try: have each piece name the labels that it uses, and count rows as und
 Two other ways were rejected. With leases on labels every peer would renew every label, and a horizon stops at the last row, short of a lease's end.
 If only labels that no stripe may have were erased, one stripe with an undated row would keep all later ones.
 
+An independent reviewer named a safer default, which was not built: admit no new labels to a table that has a retention. It would not help labels from before the retention was set, and its cost in space and speed was not measured.
+
 **What is left.** A string that is common in a column is on every peer's disk until its table is purged, even after its rows have expired. **Meanwhile.** Store a keyed hash of a personal name, and not the name.
 
 **Tests.** `test_a_name_leaves_the_disks_once_its_rows_are_purged` in `theft/test_admitted_leaks.py`.

@@ -19,8 +19,10 @@ The others stay, for these reasons.
 | SCRAM has no channel binding | It was not built. It would protect a client that demands it and verifies no certificate; `sslmode=verify-full` does the same |
 | Logins have no limit on their rate | A token that the cluster makes has 192 random bits. A limit would let a stranger shut others out |
 
+The first row's argument holds only for a peer that reaches no other, as an independent reviewer showed. One that lags and does reach others could ask the arbiters for proofs, which needs no catalog. That was not built.
+
 **Cost.** All machines of a benchmark need the same token.
 
 **What is left.** A revoked token reads status and metrics at a peer that has not heard of the revocation. A listener takes datagrams with a forged source. **Meanwhile.** Keep those ports behind a firewall.
 
-**Tests.** `theft/test_status_at_a_peer_that_lags.py`, `theft/test_meeting_of_bench.py`, the one in `collector/src/parse/sflow.rs`, and for what is left the last of `theft/test_admitted_leaks.py`.
+**Tests.** `theft/test_status_at_a_peer_that_lags.py`, `theft/test_meeting_of_bench.py`, the one in `collector/src/parse/sflow.rs`, and for what is left the last two of `theft/test_admitted_leaks.py`.

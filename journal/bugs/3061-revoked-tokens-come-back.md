@@ -1,6 +1,6 @@
 # 3061. `restore` and `recover` can bring revoked tokens back
 
-**Partly fixed.** Found by an independent review of the documents, and as a lead by a tester of the operator's tools.
+**Limit.** Found by an independent review of the documents, and as a lead by a tester of the operator's tools.
 
 **How it showed.** `recover` lost a revocation if no peer that knew of it was back before the given-up rows were purged. Until then any peer could revoke tokens and peers, a stolen one too. A restore undid every revocation since the backup, whoever knew of it.
 And a directory that had `restore` and no copy kept the abandoned history's list of tokens, which a later `recover` believed.
@@ -17,9 +17,9 @@ A peer that heard of a revocation, and died before it had the proof, no longer c
 **What is left.** A restore in which no restored directory keeps its `revocations/` undoes the revocations since the backup.
 
 No fix can exist within the interface. Take two histories from one backup, in one of which a token is revoked. `dir` holds all that a peer stores, so once every directory has gone back, all peers have the same bytes in both.
-In the history without the revocation the cluster must answer as the backup did, so it takes the token in both. Only the operator can carry the news across, and keeping that directory is how.
+In the history without the revocation the cluster must answer as the backup did, so it takes the token in both. Only the operator can carry the news across, and keeping that directory is how. An independent reviewer tried to refute this, and failed.
 
 **Meanwhile.** Keep `revocations/`, and check `shardcount token list` after a restore.
 
 **Tests.** `recovery/test_proofs_of_revocations.py`, `recovery/test_recover_by_the_last_administrator.py`, `golden/test_revocations_before_finalize.py`, and one in `recovery/test_recover_after_a_restore.py`.
-`test_a_token_stays_revoked_after_a_restore` in that file is expected to fail.
+`test_a_restore_that_keeps_no_proof_undoes_a_later_revocation` in that file shows the limit.

@@ -4,7 +4,6 @@ import json
 import pytest
 
 from cluster import NO_DETOURS, Refused, eventually
-from known_issues import BugShown, open_bug, shows_the_bug
 from operator_tools import await_calm, copy_out, outcome, put_back
 from recovery.lost_end import PATIENT, LostEnd, ask, await_search, files, given_up, lose_receipts, status, voters_now
 from recovery.restoring import above_all, declare, file_of
@@ -161,13 +160,10 @@ def test_rows_that_an_undone_recover_had_found_are_found_again(cluster, tmp_path
     assert sum(rows for _, rows in given_up(cluster)) == 2 * ROWS
 
 
-@open_bug(3061, raises=BugShown)
-def test_a_token_stays_revoked_after_a_restore(cluster, tmp_path):
+def test_a_restore_that_keeps_no_proof_undoes_a_later_revocation(cluster, tmp_path):
     token = grant(cluster, "analyst")
     back_up(cluster, tmp_path / "backup")
     cluster.command("token", "revoke", "analyst")
     restore(cluster, tmp_path / "backup", odd=None)
     cluster.restart(*ALL)
-    is_taken = takes(cluster, token)
-    with shows_the_bug():
-        assert not is_taken
+    assert takes(cluster, token)
