@@ -92,12 +92,21 @@ async fn a_peer_does_not_lack_a_fragment_that_is_only_moving_to_it() {
     let stripe = view.all_stripes().next().unwrap();
     to[0] = outsider.id();
 
-    let start = Command::Move { stripe: stripe.id, moves: stripe.moves, to: Target::New(to) };
-    let proposer = cluster.peers[0].clone();
-    order_at(&proposer, Command::SetDraining { peer: outsider.id(), draining: false }).await;
-    tokio::spawn(async move { proposer.propose_all(vec![start]).await });
-    let is_moving = |view: &Arc<View>| view.stripe(stripe.id).is_some_and(|it| it.moves > stripe.moves);
-    let view = outsider.0.catalog.watch().wait_for(is_moving).await.unwrap().clone();
+    order_at(&cluster.peers[0], Command::SetDraining { peer: outsider.id(), draining: false }).await;
+    let mut moves = stripe.moves;
+    // The detector calls this needless move off at its next round, and the outsider may hear of both at once.
+    let view = loop {
+        let (proposer, start) =
+            (cluster.peers[0].clone(), Command::Move { stripe: stripe.id, moves, to: Target::New(to) });
+        tokio::spawn(async move { proposer.propose_all(vec![start]).await });
+        let has_moved = |view: &Arc<View>| view.stripe(stripe.id).is_some_and(|it| it.moves > moves);
+        let view = outsider.0.catalog.watch().wait_for(has_moved).await.unwrap().clone();
+        let now = view.stripe(stripe.id).unwrap().clone();
+        if now.moving_to.is_some_and(|group| outsider.slot_in(&view, group).is_some()) {
+            break view;
+        }
+        moves = now.moves;
+    };
     let mut member = Member::new(outsider.clone());
     member.follow().await;
     assert_eq!((outsider.chore(&view, stripe.id), member.has_all()), (Some(Chore::Acquire), true));
