@@ -66,9 +66,9 @@ BUGS = {
     # The winner of a relay's trial is asked for one more census in place of the round, and that passes for the cell's answer.
     "census-of-a-rival-as-the-answer": (
         {"exact"},
-        [("query/src/root/cell.rs", "Round { is_repeated, ..self.round.clone() }",
-          "Round { is_repeated, aim: if ON && self.node.standings.lock().shuns(&self.asked.lock()[0], Instant::now().into_std()) "
-          "{ Aim::Census } else { self.round.aim }, ..self.round.clone() }")],
+        [("query/src/root/cell.rs", "self.put(relay, round)",
+          "self.put(relay, &Round { aim: if ON && self.node.standings.lock().shuns(&self.asked.lock()[0], Instant::now().into_std()) "
+          "{ Aim::Census } else { self.round.aim }, ..round.clone() })")],
     ),
     # A head does not list the tasks of a lead that has failed it. The simulation's cells are too small to have heads by themselves.
     "head-drops-a-lead": (
