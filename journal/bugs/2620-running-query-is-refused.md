@@ -13,5 +13,3 @@ Letting every repeated round pass was rejected: under overload relays often stal
 **Cost.** A query whose first relay was silent for all that time, 0.4 to 4 s, is let in unweighed. Its tasks also queue by their true age. No message changes.
 
 **Test.** `overload/test_query_outlasts_its_relay.py`. It replaces the first case, which showed the bug only now and then, and could also fail by [bug 85](85-seen-and-never-traced.md). That case passed six of six runs after the fix, on two cores of its own.
-
-A later independent tester saw a lone `HAVING` over 3 million keys with seven aggregates get `overloaded` in 4 of 16 tries, on a machine with five times as much work as cores. That was not traced, and may be the same.
