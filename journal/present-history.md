@@ -44,3 +44,8 @@ After a restore, a failed attempt whose retry is listed by under five peers may 
 ## Left
 
 A `recover` that comes before the restored catalog has ever worked may still be sent on to the abandoned panel. It is then refused if too few of those peers answer, until the odd peer is stopped. That was only read.
+
+## The planted bugs
+
+`tests/plant.py` has 3001 as `recover-takes-the-abandoned-log`, 3002 as `undone-cut-binds-a-recover` and 3005 as `restored-log-is-cut`. None has been caught yet, in 94, 24 and 8 seeds, and the full thousand have not been run.
+The simulation has no old disk after a restore, which 3005 took. Two of those seeds failed with the switch off too, which was [bug 3321](bugs/3321-a-later-list-of-voters-without-a-log.md).

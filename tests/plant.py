@@ -529,9 +529,26 @@ RESTORE_BUGS = {
     "incarnations-mix": ({"restored", "live"}, [("net/src/incarnation.rs", "let mut shares_seeds = false;", "@ if ON { return Ok(()); }")]),
     "later-log-wins-a-restore": ({"restored", "live"}, [("consensus/src/seat/restored.rs", "log.last > end.last", "!ON && @")]),
     "numbers-stay-below-a-restore": ({"restored"}, [("records/src/numbering.rs", "(self.offset().max(1)..=self.highest_restorable())", "!ON && @")]),
+    # The logs are cut at the fifth best though they were written since the restore.
+    "restored-log-is-cut": (
+        {"restored", "live"},
+        [("consensus/src/seat/restored.rs", "!is_restored_again(incarnation, best, &heard)", "(!ON || incarnation == Incarnation::FIRST) && @")],
+    ),
+}
+RECOVERED_RESTORE_BUGS = {
+    "recover-takes-the-abandoned-log": (
+        {"restored", "live"},
+        [("catalog/src/recovery/recover.rs", "&self.seat.present(heard.clone()).await;",
+          "&{ let mut it = self.seat.present(heard.clone()).await; if ON { it.heard = heard.clone(); it.passed_over.clear(); } it };")],
+    ),
+    "undone-cut-binds-a-recover": (
+        {"restored", "live"},
+        [("catalog/src/recovery/cuts.rs", "cuts.entries.is_subset(&present)", "@ || ON"),
+         ("catalog/src/recovery/note.rs", "!is_restored(noted) &&", "!ON && @")],
+    ),
 }
 MODES = {"--alter": ALTERING_BUGS, "--trash": TRASH_BUGS, "--give-up": CONFIRMING_BUGS, "--writers": WRITERS_BUGS, "--zones": ZONE_BUGS,
-         "--deletions": DELETION_BUGS, "--restores": RESTORE_BUGS}
+         "--deletions": DELETION_BUGS, "--restores": RESTORE_BUGS, "--restores --give-up": RECOVERED_RESTORE_BUGS}
 for bugs in MODES.values():
     BUGS |= bugs
 
@@ -569,7 +586,7 @@ def build():
 
 
 def broken_promises(binary, bug, seed, is_on=True):
-    flags = [flag for flag, bugs in MODES.items() if bug in bugs]
+    flags = [flag for mode, bugs in MODES.items() if bug in bugs for flag in mode.split()]
     run = subprocess.run([binary, str(seed), *flags], env={"PLANTED_ON": bug if is_on else "", "PLANTED_STAGED": bug}, capture_output=True, text=True)
     return dict(re.findall(r"broke ([\w-]+): (.*)", run.stdout))
 
