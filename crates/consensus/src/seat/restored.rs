@@ -108,13 +108,18 @@ impl Present {
 
 /// Whether only logs from before the restore have `roster`, and under five of its voters can. One with under nine voters may be
 /// that of a `recover` which is under way.
+///
+/// No log has it if it came from a peer without a vote. Then none may have been written since the restore, and so many of its
+/// voters must answer that one would have it though four disks are bad.
 pub(super) fn is_not_of_the_copies(incarnation: Incarnation, roster: &Roster, heard: &Heard) -> bool {
     let answers = Vec::from_iter(roster.voters.iter().filter_map(|voter| heard.get(voter)));
     let holders = answers.iter().flat_map(|it| &it.ledger).filter(|log| log.last.index >= roster.index);
     let are_restored = Vec::from_iter(holders.map(|log| incarnation.has_term(log.last.leader_id.term)));
     let silent = roster.voters.len() - answers.len();
+    let is_only_hearsay = silent + LOSSES < quorum(roster.voters.len())
+        && !logs(heard).any(|log| incarnation.has_term(log.last.leader_id.term));
     roster.voters.len() >= FEWEST_VOTERS
-        && !are_restored.is_empty()
+        && (!are_restored.is_empty() || is_only_hearsay)
         && !are_restored.contains(&true)
         && are_restored.len() + silent <= LOSSES
 }
