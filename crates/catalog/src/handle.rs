@@ -61,6 +61,7 @@ struct Parts {
     courier: Arc<Courier>,
     revocations: Arc<Revocations>,
     departure: Arc<Departure>,
+    joiner: Arc<Joiner>,
     recovery: Arc<Recovery>,
 }
 
@@ -123,6 +124,7 @@ impl Catalog {
         let joiner = Arc::new(Joiner {
             departure: departure.clone(),
             asked_to_found: Default::default(),
+            has_joined: Default::default(),
             config: config.clone(),
             link: link.clone(),
             seat: seat.clone(),
@@ -181,6 +183,7 @@ impl Catalog {
             courier,
             revocations,
             departure,
+            joiner,
             recovery,
         })))
     }
@@ -340,6 +343,14 @@ impl Catalog {
     /// Waits, for as long as it takes, for the first view that has this peer in it.
     pub async fn placed(&self) -> Arc<View> {
         self.0.views.reaches(Snapshot(1)).await
+    }
+
+    /// For what every peer reads or proposes when it starts. A peer that has feeders waits, for as long as it takes, until
+    /// the catalog has taken its `Join`. That costs nothing more, while thousands of reads would hold up the voters' return.
+    pub async fn seen_to_commit(&self) {
+        if !self.0.routes.feeders().is_empty() {
+            self.0.joiner.has_joined.wait().await;
+        }
     }
 
     /// Waits, for as long as it takes, until the feed has brought `snapshot` by itself.

@@ -6,21 +6,16 @@ use std::time::Duration;
 
 use consensus::{Checkpoint, MemberChange, Owner, Progress, Seating};
 use net::{PeerId, timing};
-use records::WIDTH;
 use records::panel::Panel;
 use tokio::time::{Instant, sleep};
 
 use super::Steward;
+use super::arrivals::Arrivals;
 use super::choice::{Member, PRESENT, Situation, Step};
 use super::turns::Turns;
 use crate::machine::Voter;
 
 const TICK: Duration = Duration::from_millis(200);
-/// Newcomers are placed once no more have come for this long, or after the longest wait.
-const JOINS_QUIET: Duration = Duration::from_secs(1);
-const JOINS_LONGEST: Duration = Duration::from_secs(20);
-/// The first cells are formed without the peers still expected once none has come for this long.
-const EXPECTED_LONGEST: Duration = Duration::from_secs(60);
 /// A full or slow peer may get a vote for the sake of its domain. If it could not take it, others are tried for this long.
 const PASSED_OVER: Duration = Duration::from_secs(600);
 
@@ -31,8 +26,6 @@ struct Term {
     expected: BTreeMap<PeerId, Expected>,
     /// When each was last dismissed as a learner.
     dismissed: BTreeMap<PeerId, Instant>,
-    /// How many peers wait for a cell, since when any have, and since when that many.
-    waiting: Option<(usize, Instant, Instant)>,
 }
 
 /// Since when a member has been expected to answer. For a learner that begins anew with each further piece of the image that it
@@ -67,6 +60,7 @@ fn bytes_of(voter: &Voter) -> usize {
 impl Steward {
     pub(super) async fn tend(self: Arc<Self>, voter: Arc<Voter>) {
         let (mut term, mut turns) = (Term::default(), Turns::new(self.vote_turn));
+        let mut arrivals = Arrivals::default();
         loop {
             let tick = Instant::now();
             sleep(TICK).await;
@@ -76,33 +70,26 @@ impl Steward {
                 turns.observe(roster.voters.iter().copied(), Instant::now());
             }
             // A leader that was frozen itself has no grounds to call others silent.
-            if !voter.leads() || !voter.is_in_touch() || tick.elapsed() > TICK + PRESENT {
+            let has_watched = voter.is_in_touch() && tick.elapsed() <= TICK + PRESENT;
+            if has_watched {
+                arrivals.observe(voter.replica.read(|state| state.waiting.len()), tick.elapsed());
+            }
+            if !has_watched || !voter.leads() {
                 term = Term::default();
                 continue;
             }
             if !std::mem::replace(&mut term.begun, true) {
                 tracing::info!("leading the catalog");
             }
-            self.place_newcomers(&voter, &mut term).await;
+            self.place_newcomers(&voter, &mut arrivals).await;
             let _ = self.link.within(timing::DECISION, self.mend_voters(&voter, &mut term, &turns)).await;
         }
     }
 
-    async fn place_newcomers(&self, voter: &Voter, term: &mut Term) {
-        let (waiting, placed, expected) = voter
-            .replica
-            .read(|it| (it.waiting.len(), it.common.peers.len(), it.settings.expected_peers as usize));
-        let now = Instant::now();
-        let (counted, first, last) = term.waiting.take().unwrap_or((waiting, now, now));
-        let last = if counted == waiting { last } else { now };
-        let due = match placed {
-            0 => waiting >= expected || (waiting >= WIDTH && now - last >= EXPECTED_LONGEST),
-            _ => now - last >= JOINS_QUIET || now - first >= JOINS_LONGEST,
-        };
-        if waiting == 0 {
-            return;
-        }
-        if due && self.may_decide(voter).await {
+    async fn place_newcomers(&self, voter: &Voter, arrivals: &mut Arrivals) {
+        let (placed, expected) =
+            voter.replica.read(|it| (it.common.peers.len(), it.settings.expected_peers as usize));
+        if arrivals.are_due(placed, expected) && self.may_decide(voter).await {
             if placed == 0 {
                 // Before the cluster serves, or for a moment a few of its seeds could stop it, and a recovery too.
                 let founders = voter.replica.read(|state| state.waiting.clone());
@@ -111,8 +98,7 @@ impl Steward {
                 self.arbiters.mend_panels(voter, &panel).await;
             }
             voter.write(&voter.replica.read(|state| state.0.clone()).welcome()).await;
-        } else {
-            term.waiting = Some((waiting, first, last));
+            *arrivals = Arrivals::default();
         }
     }
 
