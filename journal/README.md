@@ -83,6 +83,7 @@ The testers, checkers and second readers of these pages were language models tha
 - [Elections among slow voters](elections.md)
 - [More proposals than the log can carry](catalog-overload.md)
 - [Telling the present history from the one that a restore abandoned](present-history.md)
+- [Proofs of revocations](proofs-of-revocations.md)
 - [Purging beside a search](purging-beside-a-search.md)
 - [Making version 5 of a draft of version 4](version-5.md)
 
@@ -218,6 +219,7 @@ The testers, checkers and second readers of these pages were language models tha
 - [Runs of the promise check](promise-checks.md)
 - [Version 4 against its promises](version-4-checked.md)
 - [A quick CI](quick-ci.md)
+- [Noticing a step that holds up the I/O thread](stalls.md)
 - [Tests that failed now and then](steady-tests.md)
 - [The tests that version 4 deleted, read again](deleted-tests.md)
 - [The checks that changed last before version 4, read again](changed-checks.md)

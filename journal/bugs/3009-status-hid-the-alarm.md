@@ -1,6 +1,6 @@
 # 3009. Lost commits raised no alarm, or one that most peers did not show
 
-**Fixed.** An independent tester of the operator's tools had a peer without a vote raise the alarm. At the other 17 peers `catalog.lost_snapshot` was `null`. A review also found that no alarm is raised in the limit 1400.
+**Partly fixed.** An independent tester of the operator's tools had a peer without a vote raise the alarm. At the other 17 peers `catalog.lost_snapshot` was `null`. A review also found that no alarm is raised in the limit 1400.
 
 **Cause.** The alarm was a flag in the process that raised it, and status asked only the voters. So did the metric on which the alert rests, which vanished with that process.
 
@@ -13,7 +13,10 @@ Each leap of the numbers has its proposer's time, and so has a recovery. A voter
 The note is on its disk, since the peer may also return in a blackout. Only a confirmed read counts: voters that were rightly given up can still commit a leap among themselves.
 
 An identity was sought first. The arbiters that took the claim have forgotten it, and the late peer knows their processes only in its memory, so that would have covered a pause alone. Over four disks have gone back, and nothing but clocks links the two histories.
-A wrong clock deletes nothing here. It can raise the alarm after a rightful `recover` whose lost end has a blackout, or miss it. That is part of the limit [1400](1400-late-voter-of-an-undone-recovery.md).
+A wrong clock deletes nothing here. It can raise the alarm after a rightful `recover` whose lost end has a blackout, or miss it.
+
+**What is left.** With wrong clocks, or a restore's number that ran ahead of them, the alarm can be missing. That was read, and not shown. An independent reviewer refuted it as a limit: raise the alarm whenever a recovery lacks a confirmed leap, and compare no times.
+That would also raise it after some rightful recoveries, when expiry is held anyway. It has not been tried.
 
 **Cost.** One read and one small file on each voter after each blackout, once version 5 is final.
 

@@ -30,5 +30,6 @@ Two forms outlasted those fixes, since two writers give the same bytes. Both are
 So such a file loads exactly or not at all, and the error names the option. `FORMAT csv` loads without one.
 
 **What stays a limit.** A finished file without a last line end has the bytes of one whose writer died, or cannot be seen.
+An independent reviewer agreed, and proposed a safer default: stop before every such line unless an option says that the file is finished. It was not taken, since editors and RFC 4180 end files so, and those must load.
 
 **Tests.** `tests/files/test_parts_of_lines.py`.

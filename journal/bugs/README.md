@@ -460,8 +460,8 @@ Those that are open or partly fixed are the [known issues](../../README.md#known
 | [1653](1653-refused-before-the-activation.md) | Before an upgrade is activated, refused appends are among the given-up rows | Limit |
 | [1654](1654-later-blackouts-after-the-alarm.md) | For a day after the alarm, each blackout added its unanswered appends to the given-up rows | Fixed |
 | [1655](1655-restored-rows-expire-before-finalize.md) | An old snapshot of a restored table lost rows that expired before the upgrade was final | Fixed |
-| [1660](1660-hold-after-the-clocks-return.md) | In one simulated run, expiry was still held after the clocks had returned | Open |
-| [1661](1661-false-alarms-of-the-promise-check.md) | Two scenarios of the promise check can fail though the promises hold | Open |
+| [1660](1660-hold-after-the-clocks-return.md) | In one simulated run, expiry was still held after the clocks had returned | Fixed |
+| [1661](1661-false-alarms-of-the-promise-check.md) | Two scenarios of the promise check could fail though the promises held | Fixed |
 | [1662](1662-no-quorum-on-slow-disks.md) | A change got `no_quorum` though the catalog was only slow | Fixed |
 | [1700](1700-firewall-counted-twice.md) | A Cisco ASA's traffic was counted twice | Fixed |
 | [1701](1701-replies-lost.md) | Replies were lost, or given to the wrong end | Fixed |
@@ -546,8 +546,8 @@ Those that are open or partly fixed are the [known issues](../../README.md#known
 | [2420](2420-the-post-kept-a-narrow-link-full.md) | The post kept a narrow link full | Fixed |
 | [2580](2580-a-copy-that-lacks-a-spool-file.md) | Spooled records were lost after a run on a copy of the disk that lacked their file | Fixed |
 | [2581](2581-counts-of-a-series-without-a-note.md) | A copy of a disk that had a batch's counts without its rows doubled the counts | Fixed |
-| [2600](2600-what-a-flawed-copy-of-a-spool-costs.md) | A sound copy does not bring back a spool file's damaged middle | Open |
-| [2620](2620-running-query-is-refused.md) | On starved cores, a long query is ended halfway with `overloaded` | Open |
+| [2600](2600-what-a-flawed-copy-of-a-spool-costs.md) | A sound copy does not bring back a spool file's damaged middle | Fixed |
+| [2620](2620-running-query-is-refused.md) | On starved cores, a long query is ended halfway with `overloaded` | Fixed |
 | [3001](3001-recover-takes-the-abandoned-log.md) | After a restore, `recover` goes on from the abandoned log | Fixed |
 | [3002](3002-the-cut-of-an-undone-recover.md) | One peer's note of an undone `recover` binds a later one | Fixed |
 | [3003](3003-a-purge-took-given-up-rows.md) | `PURGE TRASH` deleted given-up rows while the search or the alarm was open | Fixed |
@@ -560,7 +560,7 @@ Those that are open or partly fixed are the [known issues](../../README.md#known
 | [3010](3010-index-of-a-data-frame.md) | A data frame's evenly spaced index was stored as NULL | Fixed |
 | [3011](3011-a-row-taken-for-a-header.md) | `load` took a row for a header, and dropped it | Fixed |
 | [3012](3012-an-acknowledged-append-called-uncertain.md) | One emptied disk makes an acknowledged append uncertain | Fixed |
-| [3013](3013-leads-in-the-store-and-the-search.md) | Five ways to lose rows that were only read | Open |
+| [3013](3013-leads-in-the-store-and-the-search.md) | Five ways to lose rows that were only read | Partly fixed |
 | [3014](3014-rsyslog-dropped-a-long-file.md) | The recipe for rsyslog dropped a third of a long file | Fixed |
 | [3015](3015-all-listeners-stopped.md) | Stopping all peers lost the records of the last listeners | Fixed |
 | [3016](3016-unknown-reasons-for-an-end.md) | A total with an unknown reason for its end never counted, and was called no loss | Fixed |
@@ -569,56 +569,74 @@ Those that are open or partly fixed are the [known issues](../../README.md#known
 | [3021](3021-series-of-parameters.md) | Filling gaps with `generate_series($1, $2, ...)` gives other hours | Fixed |
 | [3022](3022-range-frames-of-null-keys.md) | A `RANGE` frame that ends at `n PRECEDING` is wrong for NULL keys beyond 8,192 rows | Fixed |
 | [3023](3023-console-stores-twice.md) | The console stores rows twice after two presses of the key, or after a lost reply | Fixed |
-| [3024](3024-files-stored-with-other-values.md) | Files were confirmed, and stored with other values | Partly fixed |
+| [3024](3024-files-stored-with-other-values.md) | Files were confirmed, and stored with other values | Fixed |
 | [3025](3025-sums-of-flows.md) | Flows' sums were wrong, and no loss was counted | Partly fixed |
 | [3026](3026-softflowd-without-an-active-timeout.md) | The manual's softflowd put a long stream into one interval | Fixed |
 | [3027](3027-a-refused-append-comes-back.md) | A refused append comes back as uncertain after `recover` | Fixed |
-| [3028](3028-requests-at-a-paused-peer.md) | Requests that waited at a paused peer undo later ones | Open |
+| [3028](3028-requests-at-a-paused-peer.md) | Requests that waited at a paused peer undid later ones | Partly fixed |
 | [3029](3029-texts-that-lose-their-zone.md) | Texts that the cluster writes lose their zone, and a local time is shown with a `Z` | Fixed |
 | [3030](3030-syslog-cut-or-misdated.md) | A first long syslog message became 301 rows, and `-12 dBm` was read as a zone | Fixed |
 | [3031](3031-zeros-and-unused-bits.md) | Flows got wrong times, addresses and flags from zeros and unused bits | Fixed |
 | [3032](3032-describing-a-fetch.md) | Describing a `FETCH` takes rows off its cursor, and Power BI's query for types gets no rows | Fixed |
 | [3033](3033-chart-swaps-key-and-measure.md) | The console's chart swaps key and measure, or draws a line through empty hours | Fixed |
-| [3034](3034-leads-in-a-second-recovery.md) | Three wrong answers that were only read | Open |
-| [3040](3040-start-with-many-tables.md) | With 1,000 tables and a day of stripes, starting peers freeze | Open |
-| [3041](3041-blackout-while-producers-retry.md) | After a blackout, a crowd stays down until its producers stop | Open |
-| [3042](3042-spelled-out-zone.md) | One query in a spelled-out time zone freezes the relays | Partly fixed |
+| [3034](3034-leads-in-a-second-recovery.md) | Three wrong answers that were only read | Partly fixed |
+| [3040](3040-start-with-many-tables.md) | With 1,000 tables and a day of stripes, starting peers freeze | Fixed |
+| [3041](3041-blackout-while-producers-retry.md) | After a blackout, a crowd stays down until its producers stop | Fixed |
+| [3042](3042-spelled-out-zone.md) | One query in a spelled-out time zone freezes the relays | Fixed |
 | [3043](3043-quantile-of-shared-strings.md) | A quantile of strings takes a peer to 3.7 GiB, and its I/O thread panics | Fixed |
 | [3044](3044-moves-without-a-bound.md) | Moves had no bound, so a region's outage filled the voters | Fixed |
-| [3045](3045-one-large-append.md) | One large append makes grouped queries fail for as long as its rows are kept | Open |
+| [3045](3045-one-large-append.md) | One large append makes grouped queries fail for as long as its rows are kept | Fixed |
 | [3046](3046-half-cut-members.md) | Members that are half cut off stall a query for seconds | Partly fixed |
-| [3047](3047-lone-top-k-past-the-memory.md) | One top-k of 24 million keys takes peers past `memory_mib` | Open |
-| [3048](3048-small-answers-called-too-large.md) | Small answers get `too_large` | Open |
+| [3047](3047-lone-top-k-past-the-memory.md) | One top-k of 24 million keys takes peers past `memory_mib` | Fixed |
+| [3048](3048-small-answers-called-too-large.md) | Small answers get `too_large` | Fixed |
 | [3049](3049-first-pieces-at-slow-disks.md) | Large appends at slow disks get `too_few_peers` with all peers up | Fixed |
 | [3050](3050-a-zone-was-called-spare.md) | Status said that a zone could be lost while a peer elsewhere was down | Fixed |
 | [3051](3051-a-drain-that-recover-gave-up.md) | A failure detector carries on a drain that `recover` gave up | Fixed |
-| [3052](3052-founding-put-off.md) | A founding with a machine missing can be put off for ever | Open |
+| [3052](3052-founding-put-off.md) | A founding with a machine missing can be put off for ever | Fixed |
 | [3060](3060-the-token-on-every-machine.md) | `host` left the administrator's token on every machine | Fixed |
-| [3061](3061-revoked-tokens-come-back.md) | `restore` and `recover` can bring revoked tokens back | Partly fixed |
+| [3061](3061-revoked-tokens-come-back.md) | `restore` and `recover` can bring revoked tokens back | Limit |
 | [3070](3070-a-table-without-its-defaults.md) | A `CREATE TABLE` that timed out left a table without its default rollups | Fixed |
-| [3071](3071-needless-unavailable-ranges.md) | A query gets `range_unavailable` for rows that it does not need | Partly fixed |
-| [3072](3072-rollups-that-are-abandoned.md) | Rollups are abandoned or useless | Open |
+| [3071](3071-needless-unavailable-ranges.md) | A query gets `range_unavailable` for rows that it does not need | Fixed |
+| [3072](3072-rollups-that-are-abandoned.md) | Rollups are abandoned or useless | Fixed |
 | [3073](3073-refused-parameters-and-an-empty-file.md) | Parameters that PostgreSQL takes are refused, and so is fastparquet's empty file | Fixed |
 | [3074](3074-undrop-ends-a-versions-snapshots.md) | `UNDROP` of a look-up table's former version ends its old snapshots | Open |
 | [3075](3075-panics-on-a-closed-pipe.md) | Commands panicked on a closed pipe | Fixed |
-| [3076](3076-the-manual-contradicts-itself.md) | The manual contradicts itself or the product | Open |
-| [3077](3077-narrowed-promises.md) | Promises were narrowed, and tests loosened, after failing runs | Open |
+| [3076](3076-the-manual-contradicts-itself.md) | The manual contradicted itself or the product | Fixed |
+| [3077](3077-narrowed-promises.md) | Promises were narrowed, and tests loosened, after failing runs | Partly fixed |
 | [3080](3080-failures-without-their-assertions.md) | CI's summary did not say which assertion failed | Fixed |
-| [3081](3081-upgrades-that-ci-skips.md) | CI skips the tests of upgrades one by one, and a cut spares some open connections | Open |
+| [3081](3081-upgrades-that-ci-skips.md) | CI skipped the tests of upgrades one by one, and a cut spared some open connections | Fixed |
 | [3082](3082-parts-of-the-promise-check-fail.md) | Five parts of the promise check failed, and `stolen-peer` tested no revocation | Fixed |
-| [3200](3200-hedges-fill-a-nearly-full-disk.md) | Near a full disk, hedges can get a query `too_large` | Open |
+| [3200](3200-hedges-fill-a-nearly-full-disk.md) | Near a full disk, hedges can get a query `too_large` | Partly fixed |
 | [3201](3201-views-without-a-gate.md) | A view could name version 5's system functions before that was final | Fixed |
 | [3202](3202-small-faults-of-the-upgrade.md) | Small faults while versions 4 and 5 run together | Open |
-| [3203](3203-a-wrap-before-the-upgrade.md) | A flow that wrapped before version 5 was active counts 4 GiB too little | Open |
-| [3204](3204-purged-stripes-that-await-a-search.md) | After `recover`, purged stripes kept mirrors and moves pending | Partly fixed |
+| [3203](3203-a-wrap-before-the-upgrade.md) | A flow that wrapped before version 5 was active counts 4 GiB too little | Fixed |
+| [3204](3204-purged-stripes-that-await-a-search.md) | After `recover`, purged stripes kept mirrors and moves pending | Fixed |
 | [3220](3220-an-abandoned-roster-stops-a-restore.md) | An abandoned list of voters can stop a restore | Fixed |
 | [3280](3280-a-table-that-the-set-up-never-made.md) | The manual sent sFlow to a table that it never made | Fixed |
 | [3281](3281-create-dropped-a-files-zone.md) | `load --create` made a `TIMESTAMP` of a file's instants | Fixed |
 | [3282](3282-fastparquets-empty-file.md) | fastparquet's file without rows ended a load | Fixed |
 | [3283](3283-a-spool-that-was-not-read-yet.md) | `remove` let a peer go whose spool it could not read yet | Fixed |
-| [3284](3284-the-keepers-of-a-spools-key.md) | A spool's key was lost with the peers that kept it | Partly fixed |
+| [3284](3284-the-keepers-of-a-spools-key.md) | A spool's key was lost with the peers that kept it | Fixed |
 | [3285](3285-spooled-records-kept-a-wrong-clock.md) | Spooled records kept a wrong clock's time, though their peer had reached the cluster | Fixed |
 | [3286](3286-added-values-that-did-not-fit.md) | A listener's `columns` and `fields` rounded decimals, and stored times past the year 9999 | Fixed |
 | [3287](3287-copy-from-changed-values.md) | `COPY FROM` dropped a first U+FEFF, and misread spaces between values | Fixed |
 | [3288](3288-read-errors-deleted-a-spool-file.md) | Ten seconds of read errors deleted a sound file of the spool | Fixed |
 | [3289](3289-a-crash-soon-after-a-start.md) | A crash soon after a start lost flows that were 3.5 s old | Fixed |
+| [3300](3300-a-field-in-place-of-the-start.md) | A flow got no wraps if a listener's `fields` replaced `started` | Fixed |
+| [3301](3301-a-period-that-waits.md) | Status let a bill go ahead while records of its period were in a spool | Fixed |
+| [3302](3302-a-companion-across-a-recovery.md) | After `recover`, a companion had some counts twice and lacked others | Fixed |
+| [3303](3303-periods-versions-and-nulls.md) | `load` stored other values for periods, versions, and NULLs under a folder | Fixed |
+| [3304](3304-ports-that-closed-early.md) | A stopping peer closed its ports for UDP 15 seconds before it ended | Fixed |
+| [3305](3305-a-sorted-frames-index.md) | A data frame that pyarrow has sorted gets ids from its old index | Open |
+| [3320](3320-reissue-took-port-0.md) | `reissue` took port 0 and unknown ids | Fixed |
+| [3321](3321-a-later-list-of-voters-without-a-log.md) | A restored cluster did not start beside a later list of voters | Fixed |
+| [3360](3360-date-of-a-parameter-that-was-not-described.md) | `date($1)` gives another day with JDBC, outside UTC | Fixed |
+| [3361](3361-padded-char-parameter.md) | A parameter of type `char` keeps its padding | Fixed |
+| [3362](3362-root-filled-by-its-own-tasks.md) | A query with large states over millions of keys can be refused for memory | Open |
+| [3400](3400-power-cut-after-a-restore.md) | A power cut soon after a restore lost the restored rows, and later ones | Fixed |
+| [3401](3401-an-abstention-named-the-leader.md) | Upgrading one voter of a cluster that version 4 had restored stopped all commits | Fixed |
+| [3402](3402-the-lead-went-to-a-dead-voter.md) | Among full voters, the lead was handed to a dead one for ever | Fixed |
+| [3403](3403-full-peers-passed-fragments-round.md) | A full cell with spares copied its fragments round for ever | Fixed |
+| [3404](3404-default-rollups-after-an-undrop.md) | After `UNDROP`, a repeated `CREATE TABLE IF NOT EXISTS` brought back dropped default rollups | Fixed |
+| [3405](3405-a-lost-recovery-in-a-restored-cluster.md) | In a restored cluster, `recover` preferred the log of a lost recovery to a later one's | Fixed |
+| [3406](3406-spares-that-were-once-full.md) | A peer that was once full relieves no other, though it has room again | Open |
