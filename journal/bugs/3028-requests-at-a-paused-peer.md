@@ -16,7 +16,7 @@ The request is born at that snapshot, and the catalog's order refuses it if its 
 
 **Cost.** One system call for each read from a client. A change that is 0.1 s old before it is proposed takes one more round trip to the leader. Each peer and voter keeps up to some 24 KiB of dates.
 If the leader of that time is silent or has restarted, the date can be too early, and a sound request may get `overloaded`.
-A tester of the fix found that after every blackout: no voter had run at the arrival, so the request was born at snapshot 0. Such a request is now dated as before, and a voter's time begins at the end of its log.
+A tester of the fix found that after every blackout: no voter had run at the arrival, so the request was born at snapshot 0. Dating such a request at the present let it undo later changes, as the next tester showed. So it is dated at the end of the log with which the leader has started.
 That tester also made the date later by stalling the leader as it was asked. A voter whose reply was slow is now asked once more.
 
 **Limits.** A request that was held up before it reached the machine is [1009](1009-late-purges.md) and [1057](1057-late-requests-store-rows-twice.md). That includes one at a suspended virtual machine. An independent reviewer failed to refute those.

@@ -115,3 +115,18 @@ def test_a_statement_behind_a_harmless_change_undoes_nothing(cluster):
         list(iter(late.pgconn.get_result, None))
     with shows_the_bug():
         assert cluster.rows("SELECT cents FROM price") == [[3]]
+
+
+def test_one_that_arrived_in_a_blackout_undoes_nothing_that_came_after_it(cluster):
+    change(cluster, VIEW("price", 1))
+    cluster.kill(*range(14))
+    cluster.restart(5, wait=False)
+    eventually(lambda: cluster.listens(5), "the peer to start")
+    with contextlib.ExitStack() as stack:
+        with cluster.while_frozen(5):
+            late = send(cluster, 5, stack, "/v1/sql", json.dumps({"sql": VIEW("price", 2)}))
+            time.sleep(HEAD_START)
+            cluster.restart(*cluster.dead)
+            change(cluster, VIEW("price", 3))
+        late.getresponse().read()
+    assert eventually(lambda: cluster.rows("SELECT cents FROM price"), "an answer") == [[3]]

@@ -511,7 +511,7 @@ impl Catalog {
 
     /// The latest snapshot at that time, as far as the voters that answer know. It needs version 5.
     pub async fn latest_at(&self, then: tokio::time::Instant) -> Snapshot {
-        Box::pin(crate::hindsight::latest_at(&self.0.link, then)).await
+        Box::pin(crate::hindsight::latest_at(&self.0.link, then, self.heard_of_at(then))).await
     }
 
     /// The texts in the trash, as of this snapshot or a later one. It needs version 5.

@@ -25,6 +25,7 @@ struct LookBack {
 #[derive(Serialize, Deserialize)]
 struct Seen {
     applied: Snapshot,
+    began_with: Snapshot,
     /// No client hears of a change before the leader has applied it.
     leads: bool,
 }
@@ -37,14 +38,17 @@ impl Request for LookBack {
 
 pub(crate) fn serve(link: &Link, seat: Arc<Seat>) {
     link.net.serve(move |_, LookBack { span }| {
-        let seen =
-            seat.voter().map(|it| Seen { applied: it.replica.timeline.before(span), leads: it.leads() });
+        let seen = seat.voter().map(|voter| {
+            let timeline = &voter.replica.timeline;
+            Seen { applied: timeline.before(span), began_with: timeline.first(), leads: voter.leads() }
+        });
         std::future::ready(seen)
     });
 }
 
-/// The most that a voter had applied at `then`. It is too little if those that knew better are silent.
-pub(crate) async fn latest_at(link: &Link, then: Instant) -> Snapshot {
+/// The most that a voter had applied at `then`, or that this peer had `heard` of. It is too little if those that knew better
+/// are silent. If none had the catalog then, it is what the leader has begun with since.
+pub(crate) async fn latest_at(link: &Link, then: Instant, heard: Snapshot) -> Snapshot {
     let voters = link.roster().map(|roster| roster.voters.clone()).unwrap_or_default();
     let ask_once = async |voter| {
         link.net
@@ -58,12 +62,14 @@ pub(crate) async fn latest_at(link: &Link, then: Instant) -> Snapshot {
         if sent.elapsed() < PROMPT { Some(first) } else { ask_once(voter).await }
     };
     let (mut calls, mut latest) = (FuturesUnordered::from_iter(voters.into_iter().map(ask)), Snapshot(0));
+    let mut at_the_start = Snapshot(0);
     while let Some(reply) = calls.next().await {
-        let Some(Seen { applied, leads }) = reply else { continue };
+        let Some(Seen { applied, began_with, leads }) = reply else { continue };
         latest = latest.max(applied);
+        at_the_start = if leads { began_with } else { at_the_start };
         if leads && latest > Snapshot(0) {
             break;
         }
     }
-    latest
+    Some(latest.max(heard)).filter(|&known| known > Snapshot(0)).unwrap_or(at_the_start)
 }

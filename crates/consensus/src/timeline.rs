@@ -34,6 +34,11 @@ impl Timeline {
         steps.all.push((now, reached));
     }
 
+    /// What it began with.
+    pub fn first(&self) -> Snapshot {
+        self.0.lock().all.first().map_or(Snapshot(0), |&(_, snapshot)| snapshot)
+    }
+
     /// What it had reached so long ago, or up to a 32nd of that span earlier. Zero if it did not run then.
     pub fn before(&self, span: Duration) -> Snapshot {
         let (steps, now) = (self.0.lock(), Instant::now());

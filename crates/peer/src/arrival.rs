@@ -26,14 +26,13 @@ impl Peer {
     pub(crate) async fn date_of(&self, permit: Permit, latest: Snapshot) -> Snapshot {
         let Some(then) = permit.arrived_by.filter(|&then| then < Instant::now()) else { return latest };
         let catalog = &self.0.catalog;
-        let heard = catalog.heard_of_at(then);
-        if heard >= latest || catalog.view().gate().active < format::V5 {
+        if catalog.heard_of_at(then) >= latest || catalog.view().gate().active < format::V5 {
             return latest;
         }
-        match catalog.latest_at(then).await.clamp(heard, latest) {
-            // Neither this peer nor a voter had the catalog then, so the request has waited for the cluster's start.
+        match catalog.latest_at(then).await {
+            // The cluster has been founded since, or has no leader to take a change.
             Snapshot(0) => latest,
-            date => date,
+            date => date.min(latest),
         }
     }
 
