@@ -27,6 +27,8 @@ Across listeners or restarts a port says nothing, since an exporter has another 
 
 **A selector that was never announced** passed for a filter, so a sequence of 1 in 10 and a lost 1 in 1,000 counted 1 in 10. RFC 5476 has every selector announced, so filters are now remembered, of packets and of flows, and such a sequence has no rate.
 
+A last tester had a narrow total fall idle at one listener and wrap four times at another. The sweep took the proven wraps for a fall, and left 1 GB of 20. Now only a fall that no proof covers makes the later end count nothing.
+
 **What is left.** These were first written down as a limit, and a second reader refuted that. An end that repeats an idle end of the same stream, with the same times and totals, counts again. So do ends under a second apart at two listeners, even if their totals differ.
 Two probes with one source id can be misjudged across listeners, as above. A hash of the exporter's stream in the note could tell a repeat from another probe. That has not been tried.
 

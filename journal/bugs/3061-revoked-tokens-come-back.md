@@ -11,6 +11,8 @@ And a directory that had `restore` and no copy kept the abandoned history's list
 One holder has it repeated at any later time, also after `restore` on its directory, and the leader takes no revocation from a peer without one. The manual's restore keeps `revocations/`.
 The abandoned list is replaced at the first view ([the present history](../present-history.md)).
 
+A tester deleted every peer's list of tokens, and a `root` that was revoked in the lost end could then run `recover` and work again. It was the kept log's last administrator, and without it nobody could recover. Promise 190 says so.
+
 **Cost.** About 2.5 KB for each revocation on every peer, two new requests, and three more rounds of calls in `token revoke`. All of it waits until version 5 is final.
 A peer that heard of a revocation, and died before it had the proof, no longer counts by itself.
 

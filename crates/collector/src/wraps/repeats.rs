@@ -58,6 +58,8 @@ struct Pause {
     has_run: bool,
     /// Whether a total has fallen since, so that it may have wrapped or begun anew.
     has_fallen: bool,
+    /// Whether the first of those reports showed that. A later fall lies between two of them, where it can be proven a wrap.
+    fell_at_once: bool,
 }
 
 impl Pause {
@@ -70,6 +72,8 @@ impl Pause {
 
     /// A later end's `totals`, which its record had as `sent`, with the wraps of this one. `None` if they cannot be told.
     fn grown_to(&self, totals: [i128; 2], sent: [u64; 2]) -> Option<[i128; 2]> {
+        let has_own_wraps = [0, 1].iter().any(|&unit| totals[unit] > sent[unit].into());
+        let is_in_doubt = if has_own_wraps { self.fell_at_once } else { self.has_fallen };
         let grown = |unit: usize| {
             let (before, wraps) = (self.counted[unit], self.counted[unit] - i128::from(self.sent[unit]));
             match totals[unit] == sent[unit].into() {
@@ -77,7 +81,7 @@ impl Pause {
                 // Its own wraps may be the same ones, or further ones.
                 false => Some(totals[unit]).filter(|_| wraps <= 0 || !self.has_run),
             }
-            .filter(|&now| now >= before && !self.has_fallen)
+            .filter(|&now| now >= before && !is_in_doubt)
         };
         Some([grown(0)?, grown(1)?])
     }
@@ -86,7 +90,9 @@ impl Pause {
         let totals = report.as_sent().totals();
         let falls = |unit: usize| totals[unit].is_some_and(|it| it.value < self.sent[unit]);
         if self.last.is_clearly_before(report) {
-            (self.has_run, self.has_fallen) = (true, self.has_fallen || falls(0) || falls(1));
+            self.has_fallen |= falls(0) || falls(1);
+            self.fell_at_once |= self.has_fallen && !self.has_run;
+            self.has_run = true;
         }
     }
 
@@ -148,6 +154,7 @@ impl Repeats {
             copies,
             has_run: false,
             has_fallen: false,
+            fell_at_once: false,
         };
         let (own, of_its_flow) =
             ((flow.0, flow.1, end.port), (flow.0, flow.1, 0)..=(flow.0, flow.1, u16::MAX));

@@ -95,7 +95,11 @@ impl Filled {
         let open = self.tokens.iter().rev().take_while(|it| it.token == Token::LParen).count();
         let closed = rest.iter().take(open).take_while(|it| it.token == Token::RParen).count();
         let name = self.tokens.iter().nth_back(open);
-        open > 0 && closed == open && name.is_some_and(|it| is_keyword(&it.token, &[Keyword::DATE]))
+        let is_date = |token: &Token| {
+            is_keyword(token, &[Keyword::DATE])
+                || matches!(token, Token::Word(quoted) if quoted.value == "date")
+        };
+        open > 0 && closed == open && name.is_some_and(|it| is_date(&it.token))
     }
 
     fn push(&mut self, span: Span, tokens: impl IntoIterator<Item = Token>) {
