@@ -41,7 +41,10 @@ def logged_receipts(cluster: Cluster, peer: int) -> Iterator[tuple[Path, int, in
     """The file, offset and length of each record in the peer's log that has receipts."""
     head, version_of_receipts = 20, 64
     for segment in files(cluster, peer, "log/*"):
-        content, marker = segment.read_bytes(), bytes.fromhex(segment.name.split("-")[1])
+        try:
+            content, marker = segment.read_bytes(), bytes.fromhex(segment.name.split("-")[1])
+        except FileNotFoundError:  # A running peer has deleted it since.
+            continue
         start = content.find(marker)
         while 0 <= start < len(content) - head:
             if content[start + head] == version_of_receipts:
