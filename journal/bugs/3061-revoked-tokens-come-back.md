@@ -13,6 +13,8 @@ The abandoned list is replaced at the first view ([the present history](../prese
 
 A tester deleted every peer's list of tokens, and a `root` that was revoked in the lost end could then run `recover` and work again. It was the kept log's last administrator, and without it nobody could recover. Promise 190 says so.
 
+The first leader of a cluster that version 4 had restored asked for proofs before version 5 was active, which `golden/test_version_4_until_finalize.py` showed. It now asks only when the restore's leap is still to be made.
+
 **Cost.** About 2.5 KB for each revocation on every peer, two new requests, and three more rounds of calls in `token revoke`. All of it waits until version 5 is final.
 A peer that heard of a revocation, and died before it had the proof, no longer counts by itself.
 

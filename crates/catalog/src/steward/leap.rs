@@ -35,15 +35,14 @@ impl Steward {
         // The log's tail may have the leap, and the cluster may be about to be upgraded one by one.
         if !self.leads_and_has_applied_all(voter).await {
             return false;
-        }
-        let revocations = self.revocations_since_the_backup(voter).await;
-        if self.end_of_restored_log(voter).is_none() {
+        } else if self.end_of_restored_log(voter).is_none() {
             return true;
         }
         let (number, chance) = (self.link.net.incarnation().0, self.link.host.random());
         let to = self.link.net.program().newest;
         // An older program may have declared the restore, and may have been started on some of the disks.
         self.link.net.keep_out_older_programs();
+        let revocations = self.revocations_since_the_backup(voter).await;
         let leap = Command::LeapPastInto { to, number, old_end, since_1970: self.since_1970(), chance };
         let entry = [vec![Proposal::new(0, old_end, leap)], revocations].concat();
         voter.write(&entry).await.is_some() && self.end_of_restored_log(voter).is_none()
