@@ -107,3 +107,9 @@ Asking only that step in chunks would end it, and needs a lead that can cut a st
 ## A lone query that was called overloaded
 
 A lone `HAVING` over 3 million keys with seven aggregates got `overloaded` in 4 of 16 tries, on a machine with five times as much work as cores. An independent tester of queries saw it before [2620](2620-running-query-is-refused.md) was fixed, and it may be that bug.
+
+## A join that passed the memory once
+
+In one whole run, `test_a_join_that_can_never_fit_is_too_large[correlated]` saw a peer at 266 MiB, against 256. The query builds a table of 11 million rows, and is refused.
+In 203 repeats with the same binary, 155 of them beside busy loops and pauses, the peak was 219 to 228 MiB. In 204 with 33ec00b9 it was 215 to 228.
+The excess over the usual peak is about four bytes for each of those rows, so one array may be allocated before it is weighed, for less time than the test's 5 ms between samples. That is a guess. The test and its limit are unchanged.
